@@ -8,7 +8,7 @@ So it was with `ALTER` and a later `TRUNCATE`. After `TRUNCATE` and a fill, an `
 **Cause.** PostgreSQL locks the table at the first of these steps, so the script may assume that nobody else writes. Here each statement gets the latest snapshot, and all its rows counted as seen.
 
 **Fix.** `CopiedTables` remembers a table's rows when the transaction first alters or truncates it. If others have written since, a statement that could update or remove their rows fails with 40001.
-A removal is still allowed if the transaction has copied the table with those rows.
+At first, a later copy of the table [excused the removal](partial-copy-excuses-a-reload.md).
 
 Hiding the later rows from the block would give PostgreSQL's result without an error. It lost because every query must see every load that was acknowledged before it.
 

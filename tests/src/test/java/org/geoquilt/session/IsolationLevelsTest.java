@@ -200,6 +200,10 @@ class IsolationLevelsTest {
             + " | ALTER TABLE nests ALTER id TYPE bigint; DELETE FROM nests",
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | ALTER TABLE nests RENAME id TO n;"
             + " ALTER TABLE nests ALTER n TYPE bigint; DELETE FROM nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
+            + " | INSERT INTO copies TABLE nests; TRUNCATE nests",
+        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
+            + " | INSERT INTO copies TABLE nests; DELETE FROM nests",
         "UPDATE notes SET n = nests.id FROM nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests | TRUNCATE nests",
         "CREATE MATERIALIZED VIEW seen AS TABLE nests WITH NO DATA; REFRESH MATERIALIZED VIEW seen"
@@ -218,8 +222,6 @@ class IsolationLevelsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
-            + " | INSERT INTO copies TABLE nests; TRUNCATE nests",
         "ALTER TABLE nests RENAME TO late | CREATE TABLE copies AS TABLE late",
         "DELETE FROM notes; SAVEPOINT s; ALTER TABLE nests RENAME TO late; TABLE late;"
             + " ROLLBACK TO s | CREATE TABLE copies AS TABLE nests; TRUNCATE nests",
@@ -227,8 +229,6 @@ class IsolationLevelsTest {
             + " | CREATE TABLE copies AS TABLE nests; DROP TABLE nests",
         "COMMENT ON TABLE nests IS 'old'; TABLE nests | CREATE TABLE copies AS TABLE nests",
         "ALTER TABLE notes RENAME n TO m; TABLE nests | CREATE TABLE copies AS TABLE nests",
-        "CREATE TABLE copies AS TABLE nests; TRUNCATE nests"
-            + " | INSERT INTO copies TABLE nests; DELETE FROM nests",
         "CREATE TABLE copies AS TABLE nests; TRUNCATE nests | ALTER TABLE nests ADD k int;"
             + " SAVEPOINT s; DELETE FROM nests; ROLLBACK TO s; INSERT INTO copies SELECT id FROM nests",
         "UPDATE nests SET id = id | CREATE TABLE copies AS TABLE nests; TRUNCATE nests"

@@ -49,6 +49,10 @@ class ReloadsTest {
           """
           ALTER TABLE wells RENAME TO old; CREATE TABLE wells (depth int) | DROP TABLE old
           ALTER TABLE wells RENAME TO old; CREATE TABLE wells (depth int) | SELECT count(*) FROM old; DROP TABLE old
+          ALTER TABLE wells RENAME TO old; CREATE TABLE wells (depth int) | INSERT INTO wells SELECT * FROM old WHERE depth < 2; DROP TABLE old
+          ALTER TABLE wells ADD note text | CREATE TABLE old AS SELECT count(*) FROM wells; TRUNCATE wells
+          ALTER TABLE wells ADD note text | CREATE TEMP TABLE old AS TABLE wells; DELETE FROM wells
+          TRUNCATE wells | CREATE TABLE old AS TABLE wells; DROP TABLE old, wells
           ALTER TABLE wells ADD note text | TRUNCATE wells
           ALTER TABLE wells ADD note text | DELETE FROM wells
           ALTER TABLE wells ADD note text | UPDATE wells SET depth = -depth

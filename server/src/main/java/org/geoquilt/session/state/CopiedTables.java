@@ -1,34 +1,24 @@
 package org.geoquilt.session.state;
 
-import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
 
 /**
- * A read set: the tables whose rows a transaction has stored in another, as they were when it first
- * did. A copy is made in order to replace its original, so it must lack none of that one's rows.
+ * A read set of whole tables, which keeps a transaction that replaces a table from losing others'
+ * rows. There is one rule: once the transaction has copied, altered or truncated a table, it may
+ * empty that table only if nobody else has written to it since. No later copy makes up for such a
+ * write, because nothing tells whether a copy has every row, or will keep them.
  */
 final class CopiedTables {
+  /** The tables whose rows it has stored in another, as they were when it first did. */
   private final Map<Long, Table> sources = new HashMap<>();
-
-  /** Those that it has emptied since. Their next copy has all that is in them. */
-  private final Set<Long> emptied = new HashSet<>();
-
-  /** Those that it has altered, even if to what they were before. */
-  private final Set<Long> altered = new HashSet<>();
-
-  /**
-   * Those as it first read them afterwards. PostgreSQL would have locked them, so a client may take
-   * what it read for all that they have until the commit.
-   */
-  private final Map<Long, Table> takenForLocked = new HashMap<>();
-
-  private final Set<Long> truncated = new HashSet<>();
 
   /**
    * The tables that it has altered or truncated, as others had left them when it first did.
@@ -37,80 +27,60 @@ final class CopiedTables {
    */
   private final Map<Long, Table> exclusive = new HashMap<>();
 
+  /** The tables that it has altered, even if to what they were before. */
+  private final Set<Long> altered = new HashSet<>();
+
+  /**
+   * The altered tables as it first read them afterwards. A client may take what it read for all
+   * that they have until the commit.
+   */
+  private final Map<Long, Table> readWhileAltered = new HashMap<>();
+
   /** The tables that it has deleted from, with the rows that they must still have at the commit. */
   private final Map<Long, Table> deletedFrom = new HashMap<>();
+
+  void noteCopy(Table source) {
+    noteRead(source);
+    sources.putIfAbsent(source.id(), source);
+  }
 
   void noteAltered(Table committed) {
     altered.add(committed.id());
     exclusive.putIfAbsent(committed.id(), committed);
   }
 
-  void noteRead(Table table) {
-    if (altered.contains(table.id())) {
-      takenForLocked.putIfAbsent(table.id(), table);
-    }
+  void noteTruncated(Table committed) {
+    exclusive.putIfAbsent(committed.id(), committed);
   }
 
-  void noteTruncated(Table committed) {
-    truncated.add(committed.id());
-    exclusive.putIfAbsent(committed.id(), committed);
+  void noteRead(Table table) {
+    if (altered.contains(table.id())) {
+      readWhileAltered.putIfAbsent(table.id(), table);
+    }
   }
 
   /**
    * Fails with 40001 if others have written to the table since the transaction altered or truncated
-   * it. A statement that may update any of its rows asks this first.
+   * it. A statement that may update or remove any of its rows asks this first.
    */
-  void checkCanUpdate(long table, Load load) {
+  void checkCanChange(long table, Load load) {
     if (exclusive.containsKey(table)) {
       load.ddl().requireUnchangedSince(exclusive.get(table));
     }
   }
 
-  /** Makes the same check for a removal of rows, which loses nothing if a copy has all of them. */
-  void checkCanRemove(Table committed, Load load) {
-    if (hasUncopiedWrites(committed)) {
-      checkCanUpdate(committed.id(), load);
-    }
-  }
-
   /** Leaves that check to the commit, before which the deletion may be rolled back. */
-  void checkCanRemoveAtCommit(Table committed) {
-    if (hasUncopiedWrites(committed)) {
-      deletedFrom.putIfAbsent(committed.id(), exclusive.get(committed.id()));
+  void noteDeletion(Table committed) {
+    Table earlier = exclusive.get(committed.id());
+    if (earlier != null && !committed.hasRowsOf(earlier)) {
+      deletedFrom.putIfAbsent(committed.id(), earlier);
     }
-  }
-
-  private boolean hasUncopiedWrites(Table committed) {
-    Table taken = exclusive.get(committed.id());
-    Table copy = sources.get(committed.id());
-    return taken != null
-        && !committed.hasRowsOf(taken)
-        && (copy == null || !committed.hasRowsOf(copy));
-  }
-
-  /** A truncation would have locked it too, so the deletion must take no row that a copy lacks. */
-  void noteDeletion(Table table) {
-    for (Table source : sources.values()) {
-      if (truncated.contains(source.id()) && source.oid() == table.oid()) {
-        deletedFrom.putIfAbsent(source.id(), source);
-      }
-    }
-  }
-
-  void note(Table source) {
-    noteRead(source);
-    if (emptied.remove(source.id()) || !sources.containsKey(source.id())) {
-      sources.put(source.id(), source);
-    }
-  }
-
-  boolean isEmpty() {
-    return sources.isEmpty();
   }
 
   /**
-   * For a table that is to be dropped or emptied, as the transaction and as its snapshot have it.
-   * It may have another id than its original: that was altered, or others have put it in its place.
+   * Fails with 40001 if a table that is to be dropped or emptied has rows that its copy lacks. The
+   * table is given as the transaction and as its snapshot have it. It may have another id than its
+   * original, if that was altered, or if others have put it in its place.
    */
   void requireComplete(Optional<Table> own, Optional<Table> committed, Load load) {
     for (Table source : sources.values()) {
@@ -120,14 +90,13 @@ final class CopiedTables {
                   table -> table.schema() == source.schema() && table.name().equals(source.name()))
               .isPresent()) {
         load.ddl().requireUnchangedSince(source);
-        emptied.add(source.id());
       }
     }
   }
 
-  /** For the commit. To rename the original is also to make room for its copy. */
+  /** Adds the commit's checks. To rename an original is also to make room for its copy. */
   void guard(Load load) {
-    takenForLocked.values().forEach(load.ddl()::guard);
+    readWhileAltered.values().forEach(load.ddl()::guard);
     deletedFrom.values().forEach(load.ddl()::guard);
     sources.values().forEach(load.ddl()::guardIfRenamed);
   }
@@ -137,21 +106,17 @@ final class CopiedTables {
    * altered then: the client keeps the rows that it has read.
    */
   Runnable savepoint() {
-    Map<Long, Table> kept = Map.copyOf(sources);
-    Set<Long> keptEmptied = Set.copyOf(emptied);
-    Set<Long> keptAltered = Set.copyOf(altered);
-    Set<Long> keptTruncated = Set.copyOf(truncated);
-    Set<Long> keptDeletedFrom = Set.copyOf(deletedFrom.keySet());
+    List<Runnable> steps =
+        Stream.of(sources.keySet(), exclusive.keySet(), altered, deletedFrom.keySet())
+            .<Runnable>map(
+                tables -> {
+                  Set<Long> kept = Set.copyOf(tables);
+                  return () -> tables.retainAll(kept);
+                })
+            .toList();
     return () -> {
-      truncated.retainAll(keptTruncated);
-      altered.retainAll(keptAltered);
-      exclusive.keySet().retainAll(Sets.union(altered, truncated));
-      takenForLocked.keySet().retainAll(altered);
-      deletedFrom.keySet().retainAll(keptDeletedFrom);
-      emptied.clear();
-      emptied.addAll(keptEmptied);
-      sources.clear();
-      sources.putAll(kept);
+      steps.forEach(Runnable::run);
+      readWhileAltered.keySet().retainAll(altered);
     };
   }
 }

@@ -25,7 +25,7 @@ public final class TableGuards {
 
   /** Says that the statement at hand stores what it reads of this table in another. */
   public void noteCopyOf(long table) {
-    snapshots.current().table(table).ifPresent(copied::note);
+    snapshots.current().table(table).ifPresent(copied::noteCopy);
   }
 
   public void noteReadOf(long table) {
@@ -37,13 +37,12 @@ public final class TableGuards {
   }
 
   public void noteDeletionFrom(Table table) {
-    snapshots.current().table(table.id()).ifPresent(copied::checkCanRemoveAtCommit);
-    copied.noteDeletion(table);
+    snapshots.current().table(table.id()).ifPresent(copied::noteDeletion);
   }
 
   /** Fails with 40001 if the table has rows that PostgreSQL's lock would have kept out of it. */
   public void checkCanUpdate(Table table) {
-    copied.checkCanUpdate(table.id(), load());
+    copied.checkCanChange(table.id(), load());
   }
 
   public void drop(String command, long table) {
@@ -79,11 +78,9 @@ public final class TableGuards {
 
   /** Fails with 40001 if removing all rows of the table would lose some that others have added. */
   public void checkCanEmpty(long table) {
-    snapshots.current().table(table).ifPresent(stored -> copied.checkCanRemove(stored, load()));
-    if (!copied.isEmpty()) {
-      copied.requireComplete(
-          transaction.definitions().table(table), snapshots.current().table(table), load());
-    }
+    copied.checkCanChange(table, load());
+    copied.requireComplete(
+        transaction.definitions().table(table), snapshots.current().table(table), load());
   }
 
   /** Makes the commit fail if others have written to a table that must not have changed. */
