@@ -15,12 +15,24 @@ import org.geoquilt.tiling.Layout;
  * @param committedAt by the clock of the node that wrote the version, but never before the time of
  *     an earlier version. It is the epoch if the release that wrote it recorded no times
  * @param history what is kept of earlier versions
+ * @param rightsSince the first version of which history knows who could read what
  */
 public record Snapshot(
-    long version, Instant committedAt, Namespace namespace, Layout layout, History history) {
+    long version,
+    Instant committedAt,
+    Namespace namespace,
+    Layout layout,
+    History history,
+    long rightsSince) {
   /** A snapshot of nothing but these tables, which is all that a task needs. */
   public Snapshot(long version, List<Table> tables, Layout layout) {
-    this(version, Instant.EPOCH, Namespace.EMPTY.replace(List.of(), tables), layout, History.NONE);
+    this(
+        version,
+        Instant.EPOCH,
+        Namespace.EMPTY.replace(List.of(), tables),
+        layout,
+        History.NONE,
+        version);
   }
 
   /** The tables and views of all schemas. */
@@ -85,18 +97,18 @@ public record Snapshot(
   }
 
   public Snapshot withNamespace(Namespace other) {
-    return new Snapshot(version, committedAt, other, layout, history);
+    return new Snapshot(version, committedAt, other, layout, history, rightsSince);
   }
 
   public Snapshot withLayout(Layout other) {
-    return new Snapshot(version, committedAt, namespace, other, history);
+    return new Snapshot(version, committedAt, namespace, other, history, rightsSince);
   }
 
   public Snapshot withVersion(long other) {
-    return new Snapshot(other, committedAt, namespace, layout, history);
+    return new Snapshot(other, committedAt, namespace, layout, history, rightsSince);
   }
 
   public Snapshot withHistory(History other) {
-    return new Snapshot(version, committedAt, namespace, layout, other);
+    return new Snapshot(version, committedAt, namespace, layout, other, rightsSince);
   }
 }

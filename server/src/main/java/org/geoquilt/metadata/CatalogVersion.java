@@ -40,7 +40,8 @@ record CatalogVersion(
             time,
             namespace.settled(),
             layout.value(),
-            history.map(ChunkedEntry::value).orElse(History.NONE));
+            history.map(ChunkedEntry::value).orElse(History.NONE),
+            root.hasRightsSince() ? root.getRightsSince() : root.getVersion());
     return new CatalogVersion(root, snapshot, Map.copyOf(pages), layout, history);
   }
 

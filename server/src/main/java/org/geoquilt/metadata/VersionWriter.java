@@ -100,6 +100,7 @@ final class VersionWriter {
         CatalogProto.Root.newBuilder()
             .setVersion(base.number() + 1)
             .setTimeline(base.root().getTimeline())
+            .setRightsSince(base.snapshot().rightsSince())
             .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
             .addAllDropped(Sets.difference(dropped, kept));
     history.ifPresent(stored -> root.setHistory(stored.id()));

@@ -91,12 +91,16 @@ record PastTable(PastSnapshot past, Table then) {
         .toList();
   }
 
-  /** Whether the statement's role owns the table, or could read these columns of each row then. */
+  /**
+   * Whether the statement's role owns the table, or is known to have been able to read these
+   * columns of each row then.
+   */
   boolean wasReadable(StatementRights rights, Supplier<List<Integer>> columns) {
     Authority reader = rights.authorityAt(rights.role(), past.version());
     Table table = (Table) past.asItWas(then.oid());
     return rights.authority().owns(then)
-        || (SnapshotRights.canSelect(reader, table, columns)
+        || (past.version() >= past.present().rightsSince()
+            && SnapshotRights.canSelect(reader, table, columns)
             && reader.canUse((Schema) past.asItWas(then.schema()))
             && PolicyConditions.of(reader, table).passesAllOf(PolicyConditions.NONE));
   }
