@@ -96,7 +96,12 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       case "system.release_snapshot/1" -> history.releaseSnapshot(arguments.getFirst().strip());
       case "system.forget_history/0" -> history.forgetHistory();
       case "system.restore_table/2", "system.restore_table/3" ->
-          new TableRestore(context, new DmlStatements(context, checkpoint), notices).run(call);
+          new TableRestore(
+                  context,
+                  new DmlStatements(context, checkpoint),
+                  services.catalog().sequences(),
+                  notices)
+              .run(call);
       case "system.restore_audit/nines" -> {
         transaction.requireUnused("system.restore_audit", inBlock);
         List<AuditEvent> events =

@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
@@ -27,12 +29,13 @@ import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.cluster.write.DefinitionEdits;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.SequenceCounters;
 
 /**
  * Puts back the stored sequences and functions that a table from history needs. They keep their
  * oids, so the table's defaults and policies need no change, and a sequence keeps its counter.
  */
-record RestoredDependencies(RightsEditor editor, PastSnapshot past) {
+record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCounters counters) {
   private Namespace then() {
     return past.definitions().namespace();
   }
@@ -174,23 +177,7 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past) {
       Sequence.OwnedBy column,
       Optional<Sequence> replaced) {
     SequencePosition own = editor.context().positionOf(sequence);
-    Comparator<SequencePosition> ascending = Comparator.comparingLong(SequencePosition::last);
-    SequencePosition furthest =
-        Stream.concat(
-                Stream.of(latest(old), old)
-                    .map(
-                        each ->
-                            each.origin().id() == sequence.origin().id()
-                                ? own
-                                : editor.context().positionOf(each)),
-                replaced
-                    .map(editor.context()::positionOf)
-                    .filter(at -> old.options().contains(at.last()))
-                    .stream())
-            .max(
-                (old.options().increment() > 0 ? ascending : ascending.reversed())
-                    .thenComparing(SequencePosition::called))
-            .orElseThrow();
+    SequencePosition furthest = furthestPosition(old, sequence, own, replaced);
     Sequence stored =
         sequence
             .withIdentity(
@@ -208,6 +195,47 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past) {
       editor.load().ddl().restart(stored, furthest);
     }
     return stored.oid();
+  }
+
+  /** The position of the sequence itself is given, since others may draw from it meanwhile. */
+  private SequencePosition furthestPosition(
+      Sequence old, Sequence sequence, SequencePosition own, Optional<Sequence> replaced) {
+    Function<Sequence, SequencePosition> positionOf =
+        each ->
+            each.origin().id() == sequence.origin().id() ? own : editor.context().positionOf(each);
+    Stream<SequencePosition> others =
+        Streams.concat(
+            replaced.map(positionOf).stream(),
+            statesSince(old).map(positionOf).filter(SequencePosition::called),
+            boundOfExpiredStates(old).stream());
+    Comparator<SequencePosition> ascending = Comparator.comparingLong(SequencePosition::last);
+    return Stream.concat(
+            Stream.of(latest(old), old).map(positionOf),
+            others.filter(at -> old.options().contains(at.last())))
+        .max(
+            (old.options().ascends() ? ascending : ascending.reversed())
+                .thenComparing(SequencePosition::called))
+        .orElseThrow();
+  }
+
+  /** Returns each state that a later commit has replaced. Every restart has its own position. */
+  private Stream<Sequence> statesSince(Sequence old) {
+    return past.present().history().revisions().stream()
+        .filter(revision -> revision.oid() == old.oid() && revision.version() > past.version())
+        .flatMap(revision -> revision.before().stream())
+        .map(Sequence.class::cast);
+  }
+
+  /** A named snapshot outlives the states after it, so the high-water mark stands in for those. */
+  private Optional<SequencePosition> boundOfExpiredStates(Sequence old) {
+    boolean mayLackStates =
+        past.version() < past.present().history().oldest()
+            && latest(old).origin().id() != old.origin().id();
+    return Optional.of(old)
+        .filter(_ -> mayLackStates)
+        .map(counters::mark)
+        .filter(mark -> mark > 0)
+        .map(mark -> new SequencePosition(mark, true));
   }
 
   private Sequence latest(Sequence old) {

@@ -16,6 +16,7 @@ import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -25,6 +26,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
@@ -54,8 +56,14 @@ public final class TableRestore {
   private final DmlStatements writes;
   private final RelationNames names;
   private final Load load;
+  private final SequenceCounters counters;
 
-  public TableRestore(StatementContext context, DmlStatements writes, Consumer<Notice> notices) {
+  public TableRestore(
+      StatementContext context,
+      DmlStatements writes,
+      SequenceCounters counters,
+      Consumer<Notice> notices) {
+    this.counters = counters;
     this.context = context;
     this.writes = writes;
     names = new RelationNames(context, notices);
@@ -141,11 +149,16 @@ public final class TableRestore {
         List.of(Protection.Option.ROW_SECURITY, Protection.Option.AUDIT_READS)) {
       protection = protection.with(option, source.protection().has(option));
     }
-    return context.newIdentity(schema, name.name()).withProtection(protection);
+    RelationIdentity identity = context.newIdentity(schema, name.name()).withProtection(protection);
+    // What a loader creates belongs to all loaders, who must not get the hidden rows that way.
+    boolean isShared = identity.owner().equals(Role.LOADER.sqlName());
+    return isShared && protection.has(Protection.Option.ROW_SECURITY)
+        ? identity.ownedBy(source.owner())
+        : identity;
   }
 
   private RestoredDependencies dependencies(PastSnapshot past) {
-    return new RestoredDependencies(new RightsEditor(context, load, names), past);
+    return new RestoredDependencies(new RightsEditor(context, load, names), past, counters);
   }
 
   private void undrop(PastSnapshot past, Table source) {

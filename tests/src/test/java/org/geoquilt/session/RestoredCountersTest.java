@@ -1,0 +1,44 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks that a restored table's sequence gives none of its numbers again. */
+class RestoredCountersTest {
+  private static HistoryFixture history;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    history = new HistoryFixture(new TestCluster(1));
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    history.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, SELECT 1", "-1, SELECT 1", "1, DROP TABLE t", "1, CALL system.forget_history()"})
+  void testNumbersBetweenTwoRestartsAreNotGivenAgain(int step, String then) throws SQLException {
+    history.commit(
+        "DROP TABLE IF EXISTS t",
+        "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (INCREMENT " + step + "), v int)",
+        "INSERT INTO t (v) VALUES (1), (2)",
+        "CALL system.create_snapshot('s')",
+        "ALTER SEQUENCE t_id_seq RESTART WITH " + 3 * step,
+        "INSERT INTO t (v) VALUES (3), (4)",
+        "TRUNCATE t RESTART IDENTITY",
+        then,
+        "CALL system.restore_table('t', 's')",
+        "CALL system.release_snapshot('s')");
+
+    assertThat(history.admin().run("INSERT INTO t (v) VALUES (5) RETURNING id"))
+        .containsExactly(Integer.toString(5 * step));
+  }
+}
