@@ -1,17 +1,13 @@
 package org.geoquilt.sql.planner;
 
-import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Schema;
@@ -23,16 +19,11 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.Expressions;
-import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -45,7 +36,6 @@ import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.Literals;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
-import org.geoquilt.sql.tree.TableReference;
 
 /** The symbol table of one statement. A table that it names twice has the same rows twice. */
 final class StatementBindings implements Bindings {
@@ -58,14 +48,14 @@ final class StatementBindings implements Bindings {
   private final Parameters parameters;
   private final boolean withRows;
   private final String rowId;
-  private final Map<TableName, Relation> relations = new HashMap<>();
+  private final Map<TableName, BoundRelation> relations = new HashMap<>();
   private final Set<TableName> recursive = new HashSet<>();
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, BoundTable> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
-  private final Map<TableName, String> schemas = new HashMap<>();
+  private final SchemaQualifiers qualifiers = new SchemaQualifiers();
   private final Map<CallMeaning.Literal, Expr.Constant> literals = new HashMap<>();
 
   /**
@@ -88,9 +78,6 @@ final class StatementBindings implements Bindings {
 
   /** The levels of nesting in all the views that lead here. */
   private int viewLevels;
-
-  /** A view has no rows of its own. */
-  private record Relation(List<Column> columns, Supplier<Plan> rows) {}
 
   /** Stored tables get a last column of this name for their row ids. */
   StatementBindings(
@@ -142,7 +129,7 @@ final class StatementBindings implements Bindings {
     Optional<String> schema = names.schemaHaving(table);
     schema.ifPresent(
         found -> {
-          schemas.put(table, found);
+          qualifiers.noteFound(table, found);
           if (withRows && viewDepth == 0 && !Schema.SYSTEM.contains(found)) {
             environment
                 .snapshot()
@@ -166,40 +153,11 @@ final class StatementBindings implements Bindings {
     return schema.isPresent();
   }
 
-  /**
-   * Later steps know a table by its last name alone. So where a column is written with a schema,
-   * every table that goes by that name must be of that schema. A view was checked when it was made.
-   */
+  /** A view was checked when it was made. */
   void checkQualifiers(NodeFactory nodes) {
-    for (TableName qualifier : viewDepth > 0 ? Set.<TableName>of() : nodes.qualifiers()) {
-      if (nodes.references().stream().anyMatch(each -> isChangedRows(each, qualifier.name()))) {
-        continue;
-      }
-      Set<String> meant =
-          nodes.references().stream()
-              .filter(each -> each.alias() == null && each.label().equals(qualifier.name()))
-              .map(each -> schemas.get(each.name()))
-              .filter(Objects::nonNull)
-              .collect(Collectors.toSet());
-      if (meant.size() > 1) {
-        throw SqlException.unsupported(
-            "telling two tables named \"" + qualifier.name() + "\" apart by their schemas",
-            "Give each an alias.");
-      } else if (!meant.contains(environment.searchPath().actualName(qualifier.schema()))) {
-        throw new SqlException(
-            SqlState.UNDEFINED_TABLE,
-            "invalid reference to FROM-clause entry for table \"" + qualifier.name() + "\"");
-      }
+    if (viewDepth == 0) {
+      qualifiers.check(nodes, environment);
     }
-  }
-
-  /**
-   * Whether the reference stands for the rows that a statement has changed in the table of this
-   * name. The qualifiers of its RETURNING list were checked when that was planned over the table.
-   */
-  private static boolean isChangedRows(TableReference reference, String table) {
-    return reference.name().name().equals(Statement.OverRows.NAME)
-        && reference.label().equals(table);
   }
 
   /** Makes a name mean these rows from now on, and returns them. */
@@ -208,13 +166,13 @@ final class StatementBindings implements Bindings {
     TableName table = new TableName(null, name);
     views.remove(table);
     stored.remove(table);
-    relations.put(table, held(columns, () -> Batch.concat(typesOf(columns), rows)));
+    relations.put(table, BoundRelation.ofBatches(columns, rows));
     return rows(table);
   }
 
   /** Makes a name mean a plan, which has these columns and then an id. */
   void bind(TableName name, List<Column> columns, Plan rows) {
-    relations.put(name, new Relation(withRowId(columns, ColumnNames.ROW_ID), () -> rows));
+    relations.put(name, BoundRelation.of(columns, ColumnNames.ROW_ID, () -> rows));
   }
 
   /**
@@ -325,70 +283,30 @@ final class StatementBindings implements Bindings {
     return inner;
   }
 
-  private Optional<Relation> virtual(String schema, String name) {
+  private Optional<BoundRelation> virtual(String schema, String name) {
     access.checkCanReadSystemTable(schema + "." + name);
     return environment
         .virtualTable(schema, name)
         .map(
             table ->
                 rowId.equals(RowIdColumn.TABLE_OID)
-                    ? withOid(table, new TableName(schema, name))
+                    ? BoundRelation.withOid(table, new TableName(schema, name), environment)
                     : table)
-        .map(this::computed);
+        .map(table -> BoundRelation.computed(table, withRows));
   }
 
-  private VirtualTable withOid(VirtualTable table, TableName name) {
-    Expr relation =
-        environment
-            .call("regclass", List.of(new Expr.Constant(name.sql(), Type.TEXT)))
-            .orElseThrow();
-    Evaluator oid = ExpressionCompiler.compile(Expressions.cast(relation, Type.OID));
-    return new VirtualTable(
-        PlanBuilder.concat(table.columns(), List.of(new Column(RowIdColumn.TABLE_OID, Type.OID))),
-        () -> {
-          Batch rows = table.rows().get();
-          return rows.beside(new Batch(rows.size(), List.of(oid.evaluate(rows).flat())));
-        });
-  }
-
-  private Relation stateOf(Sequence sequence) {
+  private BoundRelation stateOf(Sequence sequence) {
     access.checkCanRead(sequence);
-    return computed(
-        new VirtualTable(SequencePosition.COLUMNS, () -> environment.positionOf(sequence).row()));
-  }
-
-  private Relation computed(VirtualTable table) {
-    return held(
-        table.columns(),
-        withRows ? table.rows() : () -> Batch.ofRows(typesOf(table.columns()), List.of()));
-  }
-
-  /** Rows that the gateway holds, whose ids are their positions. */
-  private static Relation held(List<Column> given, Supplier<Batch> rows) {
-    List<Column> columns = withRowId(given, ColumnNames.ROW_ID);
-    return new Relation(
-        columns, Suppliers.memoize(() -> new Values(typesOf(columns), numbered(rows.get()))));
-  }
-
-  private static Batch numbered(Batch rows) {
-    return rows.beside(
-        new Batch(
-            rows.size(), List.of(new LongVector(LongStream.range(0, rows.size()).toArray()))));
-  }
-
-  private static List<Column> withRowId(List<Column> columns, String name) {
-    return PlanBuilder.concat(columns, List.of(new Column(name, Type.BIGINT)));
-  }
-
-  private static List<Type> typesOf(List<Column> columns) {
-    return columns.stream().map(Column::type).toList();
+    return BoundRelation.computed(
+        new VirtualTable(SequencePosition.COLUMNS, () -> environment.positionOf(sequence).row()),
+        withRows);
   }
 
   Optional<BoundTable> stored(TableName name) {
     return Optional.ofNullable(stored.get(name));
   }
 
-  private Relation stored(TableName name, BoundTable bound) {
+  private BoundRelation stored(TableName name, BoundTable bound) {
     Table table = bound.table();
     stored.put(name, bound);
     if (withRows && table.awaitsRows()) {
@@ -400,21 +318,21 @@ final class StatementBindings implements Bindings {
     }
     if (table.view().filter(view -> !view.materialised()).isPresent()) {
       views.put(name, queryOf(table));
-      return new Relation(withRowId(table.columns(), ColumnNames.ROW_ID), null);
+      return BoundRelation.of(table.columns(), ColumnNames.ROW_ID, null);
     }
     keys.put(name, viewDepth > 0 || environment.usesKeys() ? bound.primaryKey() : List.of());
     String id = rowId.equals(RowIdColumn.TABLE_OID) ? ColumnNames.ROW_ID : rowId;
-    return new Relation(withRowId(bound.columns(), id), bound::scan);
+    return BoundRelation.of(bound.columns(), id, bound::scan);
   }
 
   @Override
   public List<Column> columns(TableName table) {
-    return relations.get(table).columns;
+    return relations.get(table).columns();
   }
 
   @Override
   public Plan rows(TableName table) {
-    return relations.get(table).rows.get();
+    return relations.get(table).rows().get();
   }
 
   @Override
