@@ -50,7 +50,8 @@ final class ExtendedQueries {
     PreparedCommand statement =
         commands.getFirst().statement() instanceof Statement.Execute execute
             ? statement(execute.name()).calledWith(execute.arguments())
-            : new PreparedCommand(session, commands.getFirst(), oids);
+            : new PreparedCommand(
+                session, commands.getFirst().prepared(session.timeSettings()), oids);
     session.memory().keep(statement, Math.max(message.size(), SessionMemory.sizeOf(sql)));
     statements.put(name, statement);
     writer.send(Signal.PARSE_COMPLETE);
@@ -63,7 +64,7 @@ final class ExtendedQueries {
     PreparedCommand statement =
         new PreparedCommand(
             session,
-            new Command(prepare.body(), prepare.text()),
+            new Command(prepare.body(), prepare.text()).prepared(session.timeSettings()),
             prepare.types().stream().map(Type::oid).toList());
     try {
       session.memory().keep(statement, SessionMemory.sizeOf(prepare.text()));

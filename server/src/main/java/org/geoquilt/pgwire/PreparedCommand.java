@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -44,9 +43,6 @@ final class PreparedCommand {
 
   private final int parameterCount;
 
-  /** Without inference, each use of an untyped parameter would give it a type of its own. */
-  private final boolean repeatsParameters;
-
   /** Settled when they are first needed. */
   private List<Type> parameterTypes;
 
@@ -77,9 +73,7 @@ final class PreparedCommand {
     this.session = session;
     this.command = command;
     this.declaredOids = List.copyOf(declaredOids);
-    List<Integer> uses = command.parameterUses();
-    parameterCount = uses.stream().reduce(declaredOids.size(), Math::max);
-    repeatsParameters = Set.copyOf(uses).size() < uses.size();
+    parameterCount = Math.max(declaredOids.size(), command.parameterCount());
   }
 
   /** Returns what a Parse message makes of an EXECUTE of this statement. */
@@ -168,7 +162,7 @@ final class PreparedCommand {
           SqlState.PROTOCOL_VIOLATION,
           "bind message supplies " + count + " parameters for " + expected);
     }
-    if (repeatsParameters && parameterTypes == null) {
+    if (count > 0 && parameterTypes == null) {
       inferIfPossible();
     }
     List<Supplier<Expr.Constant>> decoders = new ArrayList<>();
@@ -187,14 +181,21 @@ final class PreparedCommand {
         : callee.execute(arguments, resultFormats);
   }
 
-  /** Some statements can be planned only with their values, such as a setting's name. */
+  /**
+   * Without inference, each use of an untyped parameter would give it a type of its own. A
+   * statement that can be planned only with its values reads them like literals, which is right
+   * only under the settings with which it was prepared.
+   */
   private void inferIfPossible() {
     try {
       if (IntStream.range(0, parameterCount).anyMatch(i -> declaredType(i) == Type.UNKNOWN)) {
         description();
       }
     } catch (SqlException e) {
-      if (e.state() != SqlState.FEATURE_NOT_SUPPORTED && e.state() != SqlState.AMBIGUOUS_FUNCTION) {
+      boolean mayNeedValues =
+          e.state() == SqlState.FEATURE_NOT_SUPPORTED || e.state() == SqlState.AMBIGUOUS_FUNCTION;
+      if (!mayNeedValues
+          || !command.preparedWith().stream().allMatch(session.timeSettings()::equals)) {
         throw e;
       }
     }

@@ -1,6 +1,8 @@
 package org.geoquilt.session;
 
 import java.util.List;
+import java.util.Optional;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.SignalFunctions;
@@ -15,13 +17,42 @@ import org.geoquilt.sql.statement.Statement;
  * @param text what the client sent, which may hold other statements too; cut if it is very long. It
  *     never holds a password
  * @param keptCharacters about how much of it its transaction keeps until it ends
+ * @param preparedWith the settings with which its literals are read, if not with the session's
  */
-public record Command(Statement statement, String text, int keptCharacters) {
+public record Command(
+    Statement statement, String text, int keptCharacters, Optional<TimeSettings> preparedWith) {
   private static final int MAX_TEXT = 16_384;
 
   /** For a statement that defines nothing. */
   public Command(Statement statement, String text) {
     this(statement, text, 0);
+  }
+
+  private Command(Statement statement, String text, int keptCharacters) {
+    this(statement, text, keptCharacters, Optional.empty());
+  }
+
+  /**
+   * Returns the command as it is prepared under these settings. As in PostgreSQL, only the literals
+   * of a query or a change of rows are read at that time, and not those of COPY or a definition.
+   */
+  public Command prepared(TimeSettings settings) {
+    return isAnalyzedEarly(statement)
+        ? new Command(statement, text, keptCharacters, Optional.of(settings))
+        : this;
+  }
+
+  private static boolean isAnalyzedEarly(Statement statement) {
+    return switch (statement) {
+      case Statement.CopyTo _ -> false;
+      case Statement.Plannable _, Statement.Explain _ -> true;
+      case Statement.Temporary temporary -> isAnalyzedEarly(temporary.creation());
+      case null, default -> false;
+    };
+  }
+
+  Command part(Statement part) {
+    return new Command(part, text, 0, preparedWith);
   }
 
   /** At least one command. */
@@ -58,12 +89,9 @@ public record Command(Statement statement, String text, int keptCharacters) {
     };
   }
 
-  /** The number of each {@code $n}, as often as it occurs. */
-  public List<Integer> parameterUses() {
-    return tokensOf(statement).stream()
-        .filter(token -> token.kind() == Token.Kind.PARAMETER)
-        .map(token -> Integer.parseInt(token.text()))
-        .toList();
+  /** Returns the greatest number of any {@code $n}, or 0. */
+  public int parameterCount() {
+    return new Statement.Query(tokensOf(statement)).parameterCount();
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -160,6 +161,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     }
   }
 
+  public TimeSettings timeSettings() {
+    return settings.timeSettings();
+  }
+
   public SessionMemory memory() {
     return memory;
   }
@@ -266,8 +271,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     return switch (command.statement()) {
       case Statement.Explain explain ->
           new StatementDescription(parameters, QueryStatements.columns(explain));
-      case Statement.Returning returning ->
-          describe(new Command(returning.outputs(), command.text()), parameters);
+      case Statement.Returning returning -> describe(command.part(returning.outputs()), parameters);
       default -> describe(command, parameters);
     };
   }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
 import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
@@ -67,6 +68,11 @@ final class StatementRunner {
         settings.timeSettings(), () -> Checkpoint.during(this::giveWay, work));
   }
 
+  private <T> T interruptibly(Command command, Supplier<T> work) {
+    TimeSettings ofLiterals = command.preparedWith().orElseGet(settings::timeSettings);
+    return interruptibly(() -> SessionZone.withLiterals(ofLiterals, work));
+  }
+
   void expect(Command command) {
     control.lostWrites().noteSent(command.statement());
     settings.noteSent(command.statement());
@@ -79,7 +85,7 @@ final class StatementRunner {
 
     try (StatementContext context = context(command, List.of())) {
       Descriptions descriptions = new Descriptions(context, settings, session.cursors());
-      return interruptibly(() -> descriptions.of(command.statement(), declared));
+      return interruptibly(command, () -> descriptions.of(command.statement(), declared));
     }
   }
 
@@ -122,7 +128,7 @@ final class StatementRunner {
             // A second run of restore_table would remove the loads that made the first one fail.
             case Statement.Call call when call.procedure().equals("system.append") ->
                 define(command, parameters, context);
-            default -> interruptibly(() -> dispatch.run(statement, context));
+            default -> interruptibly(command, () -> dispatch.run(statement, context));
           };
 
       return context.invalidShapes().reportAfter(result, client::notice);
@@ -178,6 +184,7 @@ final class StatementRunner {
             () -> context(command, parameters, transaction),
             each ->
                 interruptibly(
+                    command,
                     () -> new ChangeExecution(each, change, control.inBlock(), checkpoint).run()))
         .forClient(memory);
   }
@@ -191,7 +198,7 @@ final class StatementRunner {
             control.inBlock(),
             context,
             () -> context(command, parameters, transaction),
-            each -> interruptibly(() -> dispatch.run(command.statement(), each)));
+            each -> interruptibly(command, () -> dispatch.run(command.statement(), each)));
   }
 
   private StatementContext context(Command command, List<Expr.Constant> parameters) {

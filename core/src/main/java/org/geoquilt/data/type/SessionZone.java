@@ -56,9 +56,19 @@ public final class SessionZone {
    * follow the session that uses it, but its literals mean the same to all.
    */
   public static <T> T withUtcLiterals(Supplier<T> work) {
-    return settings().isDefault()
+    return withLiterals(TimeSettings.DEFAULT, work);
+  }
+
+  /** Returns the settings with which quoted literals are read. */
+  public static TimeSettings ofLiterals() {
+    return CURRENT.orElse(DEFAULT).ofLiterals();
+  }
+
+  /** Plans with literals that are read with some settings. */
+  public static <T> T withLiterals(TimeSettings ofLiterals, Supplier<T> work) {
+    return ofLiterals().equals(ofLiterals)
         ? work.get()
-        : withLiterals(TimeSettings.DEFAULT, DEFAULT.listener(), work);
+        : withLiterals(ofLiterals, DEFAULT.listener(), work);
   }
 
   /** Plans with literals that are read with some settings, and shown to a listener. */

@@ -86,7 +86,7 @@ public final class TimeLiterals {
     return unambiguous(
         Lexer.tokens(sql),
         TimeSettings.DEFAULT,
-        SessionZone.settings(),
+        SessionZone.ofLiterals(),
         () -> value(table, rule.column(), sql, environment));
   }
 
