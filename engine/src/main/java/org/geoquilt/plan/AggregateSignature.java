@@ -99,7 +99,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
         switch (arguments.size()) {
           case 0 -> name.equals("count") ? new AggregateSignature(List.of(), Type.BIGINT) : null;
           case 1 -> unary(name, arguments.getFirst());
-          case 2 -> binary(name, arguments.getFirst());
+          case 2 -> binary(name, arguments.getFirst(), arguments.getLast());
           default -> null;
         };
     if (name.startsWith("st_") && !NAMES.contains(name)) {
@@ -129,6 +129,14 @@ public record AggregateSignature(List<Type> parameters, Type result) {
       case "st_extent" -> only(Type.GEOMETRY, given, Type.BOX2D);
       default -> null;
     };
+  }
+
+  private static AggregateSignature binary(String name, Type first, Type second) {
+    AggregateSignature ofOne = binary(name, first);
+    return ofOne != null && name.startsWith("percentile_") && second.element() != null
+        ? new AggregateSignature(
+            List.of(ofOne.parameters().getFirst(), Type.DOUBLE_ARRAY), ofOne.result().array())
+        : ofOne;
   }
 
   private static AggregateSignature binary(String name, Type first) {

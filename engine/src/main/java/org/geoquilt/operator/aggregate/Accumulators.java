@@ -43,7 +43,7 @@ public final class Accumulators {
     } else if (call.function().equals(AggregateCall.COUNT_OF_KEYS)) {
       return new KeyCount(types.getFirst());
     } else if (ValueCounts.computes(call)) {
-      return new ValueCounts(call, types.getFirst(), checkpoint);
+      return new ValueCounts(call, types, checkpoint);
     } else if (call.function().equals(AggregateCall.PERCENTILE_BOUNDS)) {
       return new PercentileBounds(call, types.getFirst());
     } else if (HullAccumulator.computes(call)) {

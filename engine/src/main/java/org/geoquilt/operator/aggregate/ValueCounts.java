@@ -18,23 +18,25 @@ import org.geoquilt.plan.SortKey;
 
 /**
  * Exact percentiles and the mode, from a frequency table. A group's state is its distinct values,
- * how often each came, and the fraction that was asked for.
+ * how often each came, and the fraction or the array of fractions that was asked for.
  */
 final class ValueCounts implements Accumulator {
   private final AggregateCall call;
   private final Type type;
+  private final Type fractionType;
   private final Runnable checkpoint;
   private final GroupValues pairs;
 
   private long[] counts = {};
-  private Double[] fractions = {};
+  private Object[] fractions = {};
 
   /** The pairs of each group; null when more have come since. */
   private RowsByCode byGroup;
 
-  ValueCounts(AggregateCall call, Type type, Runnable checkpoint) {
+  ValueCounts(AggregateCall call, List<Type> types, Runnable checkpoint) {
     this.call = call;
-    this.type = type;
+    this.type = types.getFirst();
+    this.fractionType = call.arguments().size() > 1 ? types.get(1) : Type.DOUBLE;
     this.checkpoint = checkpoint;
     this.pairs = new GroupValues(type);
   }
@@ -48,7 +50,7 @@ final class ValueCounts implements Accumulator {
 
   @Override
   public List<Type> stateTypes() {
-    return List.of(Type.BYTEA, Type.BYTEA, Type.DOUBLE);
+    return List.of(Type.BYTEA, Type.BYTEA, fractionType);
   }
 
   @Override
@@ -92,7 +94,7 @@ final class ValueCounts implements Accumulator {
   private void noteFractions(int[] groups, Vector given) {
     for (int row = 0; row < groups.length; row++) {
       if (fractions[groups[row]] == null) {
-        fractions[groups[row]] = (Double) given.get(row);
+        fractions[groups[row]] = given.get(row);
       }
     }
   }
@@ -117,7 +119,7 @@ final class ValueCounts implements Accumulator {
     return List.of(
         new ObjectVector(packed[0]),
         new ObjectVector(packed[1]),
-        Accumulator.tabulate(Type.DOUBLE, from, to, group -> fractions[group]));
+        Accumulator.tabulate(fractionType, from, to, group -> fractions[group]));
   }
 
   @Override
@@ -137,7 +139,7 @@ final class ValueCounts implements Accumulator {
         });
   }
 
-  private Object result(Batch sorted, Double fraction) {
+  private Object result(Batch sorted, Object asked) {
     long[] times = ((LongVector) sorted.column(1)).values();
     if (call.function().equals("mode")) {
       int first = 0;
@@ -145,7 +147,15 @@ final class ValueCounts implements Accumulator {
         first = times[row] > times[first] ? row : first;
       }
       return sorted.column(0).get(first);
-    } else if (fraction == null) {
+    }
+    return asked instanceof List<?> several
+        ? several.stream().map(each -> percentile(sorted, (Double) each)).toList()
+        : percentile(sorted, (Double) asked);
+  }
+
+  private Object percentile(Batch sorted, Double fraction) {
+    checkpoint.run();
+    if (fraction == null) {
       return null;
     } else if (!(fraction >= 0 && fraction <= 1)) {
       throw new SqlException(
@@ -153,7 +163,7 @@ final class ValueCounts implements Accumulator {
           "percentile value %s is not between 0 and 1"
               .formatted(TextFormat.print(Type.DOUBLE, fraction)));
     }
-    long total = Arrays.stream(times).sum();
+    long total = Arrays.stream(((LongVector) sorted.column(1)).values()).sum();
     if (call.function().equals("percentile_disc")) {
       return valueAt(sorted, Math.max(0, (long) Math.ceil(fraction * (double) total) - 1));
     }

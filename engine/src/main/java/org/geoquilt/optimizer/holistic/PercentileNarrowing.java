@@ -20,9 +20,10 @@ import org.geoquilt.plan.PlanBuilder;
 final class PercentileNarrowing {
   private PercentileNarrowing() {}
 
-  /** Whether the call is a percentile of numbers or times. */
+  /** Whether the call is one percentile of numbers or times. */
   static boolean canNarrow(AggregateCall call, Plan input) {
     return call.function().startsWith("percentile_")
+        && call.type().element() == null
         && input.types().get(call.arguments().getFirst()).storage() != Type.Storage.OBJECT;
   }
 

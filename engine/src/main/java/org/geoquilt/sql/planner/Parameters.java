@@ -10,6 +10,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
+import org.geoquilt.sql.translator.Placeholders;
 
 /**
  * Parameter binding and type inference: the values of $1, $2... When a statement is described there
@@ -17,7 +18,6 @@ import org.geoquilt.sql.decorrelation.ExpressionExtractor;
  * converted, as a quoted literal would.
  */
 final class Parameters {
-  private static final String PLACEHOLDER = "parameter";
 
   private final List<? extends Expr> values;
   private final List<Type> types = new ArrayList<>();
@@ -41,7 +41,7 @@ final class Parameters {
     List<Expr> placeholders = new ArrayList<>();
     for (int i = 0; i < Math.max(count, declared.size()); i++) {
       Type type = i < declared.size() ? declared.get(i) : Type.UNKNOWN;
-      placeholders.add(new Expr.Call(PLACEHOLDER, List.of(PlanBuilder.bigint(i)), type));
+      placeholders.add(new Expr.Call(Placeholders.FUNCTION, List.of(PlanBuilder.bigint(i)), type));
     }
     return new Parameters(placeholders);
   }
@@ -57,15 +57,11 @@ final class Parameters {
     }
     long place = (queries << Integer.SIZE) + rank;
     return new Expr.Call(
-        PLACEHOLDER,
+        Placeholders.FUNCTION,
         List.of(PlanBuilder.bigint(number - 1L), PlanBuilder.bigint(place)),
         place > typedAfter.getOrDefault(number - 1, Long.MAX_VALUE)
             ? types.get(number - 1)
             : value.type());
-  }
-
-  static boolean occurIn(Expr expression) {
-    return ExpressionExtractor.parts(expression).anyMatch(part -> indexOf(part) >= 0);
   }
 
   /** The parts of a recursive statement are parsed one by one, each with ranks of its own. */
@@ -117,7 +113,7 @@ final class Parameters {
   }
 
   private static int indexOf(Expr expression) {
-    return expression instanceof Expr.Call call && call.function().equals(PLACEHOLDER)
+    return expression instanceof Expr.Call call && call.function().equals(Placeholders.FUNCTION)
         ? (int) argument(call, 0)
         : -1;
   }

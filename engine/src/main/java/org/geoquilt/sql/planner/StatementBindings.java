@@ -30,6 +30,7 @@ import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ColumnLineage;
+import org.geoquilt.sql.translator.Placeholders;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.ColumnNames;
@@ -428,7 +429,7 @@ final class StatementBindings implements Bindings {
     if (expression instanceof Expr.Constant constant) {
       return constant.value();
     }
-    if (!Parameters.occurIn(expression)) {
+    if (!Placeholders.occurIn(expression)) {
       throw SqlException.unsupported("an argument of " + clause + " that is not constant");
     }
     parameters.inferFrom(expression);

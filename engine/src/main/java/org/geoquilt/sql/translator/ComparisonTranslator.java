@@ -107,6 +107,8 @@ final class ComparisonTranslator {
           values.stream().<Expr>map(value -> new Expr.Constant(value, type)).toList();
       case Expr.Constant _ -> List.of(new Expr.Constant(null, type));
       case Expr.Call call when call.function().equals("array") -> call.arguments();
+      case Expr.Call call when Placeholders.occurIn(call) ->
+          List.of(Expressions.call("subscript", call, new Expr.Constant(1L, Type.INTEGER)));
       default -> throw SqlException.unsupported("this operator with ANY or ALL of such an array");
     };
   }

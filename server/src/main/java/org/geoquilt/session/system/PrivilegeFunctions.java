@@ -27,6 +27,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.planner.RowIdColumn;
+import org.geoquilt.sql.translator.Placeholders;
 
 /**
  * The functions that tell what a role may do. Each becomes a lookup in arrays of all the objects
@@ -81,10 +82,13 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
    * Answers for the role that comes before so many other arguments, or else for the current one.
    */
   private Expr forRole(int others, Function<Authority, Expr> answer) {
-    if (arguments.size() == others) {
-      return answer.apply(database.authority());
-    } else if (arguments.size() != others + 1) {
+    if (arguments.size() != others && arguments.size() != others + 1) {
       throw wrongCount();
+    } else if (Placeholders.occurIn(arguments.getLast())) {
+      // An untyped parameter is a name here, and so stays a text.
+      return Placeholders.ofCall(Type.BOOLEAN, arguments);
+    } else if (arguments.size() == others) {
+      return answer.apply(database.authority());
     }
     Expr given = arguments.getFirst();
     if (given instanceof Expr.Constant(String name, Type _) && name.equals(Grant.PUBLIC)) {

@@ -16,6 +16,7 @@ import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.sql.planner.NameResolver;
+import org.geoquilt.sql.translator.Placeholders;
 
 /**
  * Constant folding of functions such as {@code now()} and {@code current_setting}. They become
@@ -38,9 +39,15 @@ public record SessionFunctions(
     }
     return Optional.ofNullable(
         switch (function) {
-          case "current_setting" -> currentSetting(arguments);
+          case "current_setting" ->
+              Placeholders.occurIn(arguments)
+                  ? Placeholders.ofCall(Type.TEXT, arguments, Type.TEXT, Type.BOOLEAN)
+                  : currentSetting(arguments);
           case "current_schemas" ->
-              new Constant(names.currentSchemas(isTrue(arguments.getFirst())), Type.TEXT_ARRAY);
+              Placeholders.occurIn(arguments)
+                  ? Placeholders.ofCall(Type.TEXT_ARRAY, arguments, Type.BOOLEAN)
+                  : new Constant(
+                      names.currentSchemas(isTrue(arguments.getFirst())), Type.TEXT_ARRAY);
           default -> null;
         });
   }
