@@ -1,12 +1,15 @@
 package org.geoquilt.session.state;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -33,7 +36,9 @@ public final class Settings {
   private static final Pattern SET_OF_LABEL =
       Pattern.compile("(?i)set\\s++(session\\s++)?" + Pattern.quote(Setting.LOAD_LABEL));
 
+  /** As in PostgreSQL, an application's own parameter is among these from its first SET on. */
   private final Map<String, String> initial = new HashMap<>();
+
   private final Map<String, String> local = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
   private Map<String, String> current;
@@ -102,7 +107,11 @@ public final class Settings {
     }
     String key = Setting.key(name);
     String value =
-        local.getOrDefault(key, Setting.isMode(key) ? get("default_" + key) : current.get(key));
+        local.getOrDefault(
+            key,
+            Setting.isMode(key)
+                ? get("default_" + key)
+                : current.getOrDefault(key, initial.get(key)));
     if (value == null && Setting.isCustom(key)) {
       throw Setting.unrecognized(name);
     }
@@ -123,17 +132,14 @@ public final class Settings {
   public void set(String name, String value, boolean isLocal) {
     Setting setting = Setting.named(name);
     String key = Setting.key(name);
-    if ((value != null || !current.containsKey(key))
+    if ((value != null || !names().contains(key))
         && characters() + key.length() + String.valueOf(value).length() > MAX_CHARACTERS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session's parameters can have " + MAX_CHARACTERS + " characters in all");
     }
-    if (!Setting.isMode(key)
-        && !Setting.KNOWN.containsKey(key)
-        && !current.containsKey(key)
-        && !local.containsKey(key)) {
-      requireFew(current.size() + local.size() + 1);
+    if (!Setting.isMode(key) && !names().contains(key)) {
+      requireFew(names().size() + 1);
     }
     String original = initial.getOrDefault(key, "");
     String accepted =
@@ -144,6 +150,9 @@ public final class Settings {
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
       requireChangeable(key, accepted);
+    }
+    if (Setting.isCustom(key)) {
+      initial.putIfAbsent(key, "");
     }
     if (isLocal || Setting.isMode(key)) {
       local.put(key, accepted);
@@ -189,8 +198,14 @@ public final class Settings {
     }
   }
 
+  private Set<String> names() {
+    return Sets.union(Sets.union(initial.keySet(), current.keySet()), local.keySet());
+  }
+
   private long characters() {
-    return Stream.of(current, local)
+    Map<String, String> unset =
+        Maps.filterKeys(initial, key -> !current.containsKey(key) && !local.containsKey(key));
+    return Stream.of(current, local, unset)
         .flatMap(values -> values.entrySet().stream())
         .mapToLong(each -> each.getKey().length() + each.getValue().length())
         .sum();
