@@ -52,7 +52,11 @@ final class ExtendedQueries {
             ? statement(execute.name()).calledWith(execute.arguments())
             : new PreparedCommand(
                 session, commands.getFirst().prepared(session.timeSettings()), oids);
-    session.memory().keep(statement, Math.max(message.size(), SessionMemory.sizeOf(sql)));
+    session
+        .memory()
+        .keep(
+            statement,
+            Math.max(message.size(), SessionMemory.sizeOf(sql, session.hasConformingStrings())));
     statements.put(name, statement);
     writer.send(Signal.PARSE_COMPLETE);
   }
@@ -67,7 +71,7 @@ final class ExtendedQueries {
             new Command(prepare.body(), prepare.text()).prepared(session.timeSettings()),
             prepare.types().stream().map(Type::oid).toList());
     try {
-      session.memory().keep(statement, SessionMemory.sizeOf(prepare.text()));
+      session.memory().keep(statement, SessionMemory.sizeOf(prepare.text(), true));
       statement.description();
     } catch (SqlException refused) {
       statement.release();

@@ -6,6 +6,7 @@ import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.SignalFunctions;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
@@ -57,9 +58,13 @@ public record Command(
 
   /** At least one command. */
   public static List<Command> parse(String sql) {
+    return parse(sql, true);
+  }
+
+  static List<Command> parse(String sql, boolean conformingStrings) {
     List<Command> commands =
         StatementParser.parse(
-            sql,
+            Lexer.tokens(sql, conformingStrings),
             (statement, tokens) ->
                 new Command(statement, "", isKept(statement) ? Token.written(tokens).length() : 0));
     // What it discards could not be brought back if a later statement failed.

@@ -165,6 +165,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     return settings.timeSettings();
   }
 
+  public boolean hasConformingStrings() {
+    return settings.hasConformingStrings();
+  }
+
   public SessionMemory memory() {
     return memory;
   }
@@ -237,7 +241,8 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public List<Command> parse(String sql) {
     try {
-      List<Command> commands = interruptibly(() -> Command.parse(sql));
+      List<Command> commands =
+          interruptibly(() -> Command.parse(sql, settings.hasConformingStrings()));
       commands.forEach(this::expect);
       return commands;
     } catch (SqlException refused) {

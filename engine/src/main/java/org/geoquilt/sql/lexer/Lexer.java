@@ -10,10 +10,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.lexer.Token.Kind;
 
-/**
- * A hand-written scanner: cuts text into tokens as PostgreSQL 15 does with
- * standard_conforming_strings on.
- */
+/** A hand-written scanner: cuts text into tokens as PostgreSQL 15 does. */
 public final class Lexer {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
 
@@ -28,9 +25,11 @@ public final class Lexer {
 
   private final String text;
   private final boolean truncates;
+  private final boolean conformingStrings;
   private int at;
 
-  private Lexer(String text, boolean truncates) {
+  private Lexer(String text, boolean truncates, boolean conformingStrings) {
+    this.conformingStrings = conformingStrings;
     this.text = text;
     this.truncates = truncates;
   }
@@ -40,17 +39,22 @@ public final class Lexer {
     return tokens(text, true);
   }
 
-  /** The same, but a quoted name is kept whole however long it is. */
-  public static List<Token> tokensWithWholeNames(String text) {
-    return tokens(text, false);
+  /** Does the same for a client, which may have turned standard_conforming_strings off. */
+  public static List<Token> tokens(String text, boolean conformingStrings) {
+    return tokens(text, true, conformingStrings);
   }
 
-  private static List<Token> tokens(String text, boolean truncates) {
+  /** The same, but a quoted name is kept whole however long it is. */
+  public static List<Token> tokensWithWholeNames(String text) {
+    return tokens(text, false, true);
+  }
+
+  private static List<Token> tokens(String text, boolean truncates, boolean conformingStrings) {
     if (text.indexOf('\0') >= 0) {
       throw new SqlException(
           SqlState.INVALID_ENCODING, "invalid byte sequence for encoding \"UTF8\": 0x00");
     }
-    Lexer lexer = new Lexer(text, truncates);
+    Lexer lexer = new Lexer(text, truncates, conformingStrings);
     List<Token> tokens = new ArrayList<>();
     HeapGuard guard = new HeapGuard();
     while (lexer.skipBlanks()) {
@@ -70,7 +74,7 @@ public final class Lexer {
   private Token token() {
     char first = text.charAt(at);
     if (first == '\'') {
-      return new Token(Kind.STRING, string(false));
+      return new Token(Kind.STRING, string(!conformingStrings));
     }
     if (first == '"') {
       return quotedName();

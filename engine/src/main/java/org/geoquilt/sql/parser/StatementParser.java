@@ -29,12 +29,11 @@ public final class StatementParser {
 
   /** The statements between the semicolons, without the empty ones. */
   public static List<Statement> parse(String text) {
-    return parse(text, (statement, _) -> statement);
+    return parse(Lexer.tokens(text), (statement, _) -> statement);
   }
 
   /** What a function makes of each of those statements and its tokens. */
-  public static <T> List<T> parse(String text, BiFunction<Statement, List<Token>, T> result) {
-    List<Token> all = Lexer.tokens(text);
+  public static <T> List<T> parse(List<Token> all, BiFunction<Statement, List<Token>, T> result) {
     List<T> statements = new ArrayList<>();
     int start = 0;
     for (int end = 0; end <= all.size(); end++) {

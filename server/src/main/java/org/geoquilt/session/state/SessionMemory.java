@@ -154,8 +154,8 @@ public final class SessionMemory implements AutoCloseable {
   }
 
   /** What a text takes once it is parsed. An argument of a CALL may be parsed too. */
-  public static long sizeOf(String sql) {
-    List<Token> tokens = Lexer.tokens(sql);
+  public static long sizeOf(String sql, boolean conformingStrings) {
+    List<Token> tokens = Lexer.tokens(sql, conformingStrings);
     boolean calls =
         tokens.stream()
             .dropWhile(token -> token.is(";"))

@@ -69,6 +69,7 @@ public record Setting(
    */
   public static final String AS_OF = "geoquilt.as_of";
 
+  static final String CONFORMING_STRINGS = "standard_conforming_strings";
   static final String READ_ONLY = "transaction_read_only";
   static final String ISOLATION = "transaction_isolation";
   public static final String USER = "session_authorization";
@@ -80,6 +81,7 @@ public record Setting(
   private static final int MAX_NAME = 500;
 
   private static final String ON = "on|true|yes|1";
+  private static final String ON_OR_OFF = ON + "|off|false|no|0";
   private static final Pattern DURATION =
       Pattern.compile("(\\d{1,9}(?:\\.\\d+)?)\\s*(|ms|s|min|h|d)");
   private static final Map<String, Integer> MILLIS =
@@ -108,7 +110,7 @@ public record Setting(
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
               // Off, as in PostgreSQL. Turn it on in a session that must not write. There is no
               // gain to measure; see journal/bugs/isolation-level-is-not-kept.md.
-              free("default_" + READ_ONLY, "off", ON + "|off|false|no|0"),
+              free("default_" + READ_ONLY, "off", ON_OR_OFF),
               free("default_" + ISOLATION, "read committed", "read (un)?committed|repeatable read"),
               free("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error"),
               new Setting(
@@ -126,7 +128,7 @@ public record Setting(
               reported("IntervalStyle", "postgres", "postgres"),
               new Setting(ZoneSetting.NAME, "UTC", true, _ -> true, false),
               reported("integer_datetimes", "on", ""),
-              reported("standard_conforming_strings", "on", ON),
+              new Setting(CONFORMING_STRINGS, "on", true, value -> value.matches(ON_OR_OFF), false),
               reported(SUPERUSER, "off", "(?!)"),
               reported("in_hot_standby", "off", ""),
               free("server_version_num", "150000", "150000"),
@@ -227,7 +229,7 @@ public record Setting(
   private String canonical(String value) {
     return switch (name) {
       case AS_OF -> AsOf.canonical(value);
-      case "default_" + READ_ONLY -> isOn(value) ? "on" : "off";
+      case "default_" + READ_ONLY, CONFORMING_STRINGS -> isOn(value) ? "on" : "off";
       case "default_" + ISOLATION, "client_min_messages" -> key(value);
       default -> isDuration(name) ? inLargestUnit(value) : value;
     };

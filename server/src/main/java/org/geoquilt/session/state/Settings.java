@@ -304,6 +304,10 @@ public final class Settings {
     return () -> local.put(Setting.READ_ONLY, readOnly);
   }
 
+  public boolean hasConformingStrings() {
+    return Setting.isOn(get(Setting.CONFORMING_STRINGS));
+  }
+
   public boolean isReadOnly() {
     return Setting.isOn(get(Setting.READ_ONLY));
   }
@@ -346,6 +350,9 @@ public final class Settings {
       ceiling.get().parse(value);
     } else if (Setting.key(name).equals(Setting.LOAD_LABEL)) {
       throw SqlException.unsupported("one load label for all of a role's sessions");
+    } else if (Setting.key(name).equals(Setting.CONFORMING_STRINGS) && !Setting.isOn(value)) {
+      // A restore would misread the backslashes in its definitions.
+      throw SqlException.unsupported("turning " + name + " off for all of a role's sessions");
     } else {
       Setting.named(name).accept(value);
     }
