@@ -79,7 +79,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange
           nummultirange tsmultirange tstzmultirange datemultirange tsvector tsquery jsonpath refcursor
           record unknown void cstring aclitem cid tid xid xid8 oidvector pg_lsn pg_snapshot
-          txid_snapshot raster spheroid hstore"""
+          txid_snapshot raster spheroid"""
               .split("\\s", -1));
 
   public static TypeName parse(Tokens tokens) {
@@ -155,6 +155,10 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
       throw SqlException.unsupported("a column of type " + resolve().sqlName());
     }
     return resolve();
+  }
+
+  public boolean exists() {
+    return TYPES.containsKey(name);
   }
 
   public Type resolve() {

@@ -32,7 +32,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   /** Null if there is no such function. */
   Expr call(String function) {
     return switch (function) {
-      case "pg_type_is_visible", "pg_function_is_visible" -> new Constant(1L, Type.BOOLEAN);
+      case "pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible" ->
+          new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
           new Constant(0L, Type.BOOLEAN);
       case "obj_description" -> relationComment();
@@ -81,6 +82,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "regclass" -> new OidAliases(database).regclass(argument(0));
       case "to_regclass" -> new OidAliases(database).toRegclass(argument(0));
       case "regtype" -> new OidAliases(database).regtype(argument(0));
+      case "to_regtype" -> new OidAliases(database).toRegtype(argument(0));
       case "regnamespace" -> new OidAliases(database).regnamespace(argument(0));
       case "regproc" ->
           argument(0).type() == Type.OID

@@ -39,18 +39,28 @@ record OidAliases(SystemCatalog database) {
   }
 
   Expr regtype(Expr given) {
-    return cast(
-        given,
-        Type.REGTYPE,
-        CatalogType.ALL.stream()
-            .map(
-                type ->
-                    new Known(
-                        type.oid(),
-                        type.sqlName(),
-                        List.of(type.sqlName(), CatalogType.name(type))))
-            .toList(),
-        name -> TypeName.parse(new Tokens(Lexer.tokens(name))).resolve().oid());
+    return cast(given, Type.REGTYPE, types(), name -> typeName(name).resolve().oid());
+  }
+
+  /** The result is NULL for a name that is no type's. */
+  Expr toRegtype(Expr given) {
+    Expr name = Expressions.coerce(given, Type.TEXT);
+    return name instanceof Constant(String text, Type _) && typeName(text).exists()
+        ? regtype(name)
+        : named(spelled(name, types()), Type.REGTYPE, types());
+  }
+
+  private static TypeName typeName(String text) {
+    return TypeName.parse(new Tokens(Lexer.tokens(text)));
+  }
+
+  private static List<Known> types() {
+    return CatalogType.ALL.stream()
+        .map(
+            type ->
+                new Known(
+                    type.oid(), type.sqlName(), List.of(type.sqlName(), CatalogType.name(type))))
+        .toList();
   }
 
   Expr regnamespace(Expr given) {

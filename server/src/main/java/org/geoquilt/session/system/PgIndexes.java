@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.TableRule.PlainIndex;
@@ -89,7 +90,7 @@ record PgIndexes(SystemCatalog database) {
             """
             indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
             indisprimary bool, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
-            indkey int2vector, indclass _oid=null, indoption _int2=null, indexprs text,
+            indkey int2vector, indclass _oid=null, indoption int2vector, indexprs text,
             indpred text, indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t,
             indisready bool=t
             """,
@@ -133,8 +134,17 @@ record PgIndexes(SystemCatalog database) {
         index.rule instanceof TableRule.Key,
         index.rule instanceof TableRule.Key key && key.primary(),
         index.allElements().stream().map(index::number).toList(),
+        shape.elements().stream().map(PgIndexes::orderFlags).toList(),
         expressions.isEmpty() ? null : expressions,
         shape.predicate().isEmpty() ? null : compact(shape.predicate()));
+  }
+
+  /** Returns an element of {@code indoption}: 1 for DESC, plus 2 for NULLS FIRST. */
+  private static long orderFlags(PlainIndex.Element element) {
+    List<Token> options = Lexer.tokens(element.options());
+    Predicate<String> has = word -> options.stream().anyMatch(token -> token.is(word));
+    boolean nullsFirst = has.test("nulls") ? has.test("first") : has.test("desc");
+    return (has.test("desc") ? 1L : 0L) + (nullsFirst ? 2L : 0L);
   }
 
   /** The statement that makes the index, on the table with this name in SQL. */
