@@ -334,6 +334,7 @@ final class MessageWriter {
     beginReport(type, severity, error.state().code(), error.getMessage());
     putField('H', error.hint());
     putField('W', error.context());
+    ViolationFields.of(error).forEach(this::putField);
     if (error.getMessage().equals(PreparedCommand.RESULT_TYPE_CHANGED)) {
       // By this name of PostgreSQL's routine, drivers know to prepare again and retry.
       putField('R', "RevalidateCachedQuery");
