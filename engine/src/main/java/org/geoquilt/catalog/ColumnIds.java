@@ -12,8 +12,19 @@ import java.util.stream.IntStream;
  * @param last the greatest id that any column has had
  */
 public record ColumnIds(List<Integer> ids, int last) {
+  /** PostgreSQL gives no column a greater number. */
+  private static final int MAX_NUMBER = 1600;
+
   public ColumnIds {
     ids = List.copyOf(ids);
+  }
+
+  /**
+   * Returns the numbers that the catalogs show for the columns. As in PostgreSQL, a dropped column
+   * leaves a gap, unless the table has had more columns than PostgreSQL allows.
+   */
+  public ColumnIds shown() {
+    return last <= MAX_NUMBER ? this : ofNew(ids.size());
   }
 
   /** The ids of a new table's columns, which count from 1. */

@@ -52,7 +52,7 @@ class CommentsTest {
     ann.run("BEGIN; COMMENT ON TABLE nests IS 'undone'; ROLLBACK");
     assertThat(
             ann.run(
-                "SELECT obj_description('nests'::regclass, 'pg_class'), col_description('nests'::regclass, 1)"))
+                "SELECT obj_description('nests'::regclass, 'pg_class'), col_description('nests'::regclass, 2)"))
         .containsExactly("Ann's|in May");
     ResultSet columns =
         ann.connection().getMetaData().getColumns(null, "public", "nests", "clutch");
@@ -60,7 +60,7 @@ class CommentsTest {
     assertThat(columns.getString("REMARKS")).isEqualTo("in May");
     ann.run("COMMENT ON CONSTRAINT nests_pkey ON nests IS 'as in a dump'");
     ann.run("COMMENT ON TABLE nests IS NULL");
-    assertThat(ann.run(ALL)).containsExactly("nests|1|in May");
+    assertThat(ann.run(ALL)).containsExactly("nests|2|in May");
   }
 
   @Test

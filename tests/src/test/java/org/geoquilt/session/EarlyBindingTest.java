@@ -42,7 +42,8 @@ class EarlyBindingTest extends RightsFixture {
         ALTER TABLE plots RENAME TO old_plots;
         CREATE TABLE plots (other text)
         """);
-    assertThat(administrator.run("SELECT attname FROM plot_columns")).containsExactly("id");
+    assertThat(administrator.run("SELECT attname FROM plot_columns ORDER BY attnum"))
+        .containsExactly("id", "........pg.dropped.2........");
     assertFails("2BP01", administrator, "DROP TABLE old_plots");
   }
 

@@ -46,7 +46,6 @@ class TranscriptsTest {
         "SELECT s ILIKE ('x' COLLATE \"POSIX\") || '%' FROM a",
         "SELECT s COLLATE \"C\" ~ ANY (ARRAY['\\w']) FROM a",
         "SELECT lower(t) FROM (SELECT s COLLATE \"C\" AS t FROM a) q",
-        "SELECT has_column_privilege('a', 2::int2, 'select')",
         "SELECT count(*) OVER (ORDER BY v RANGE BETWEEN 1 PRECEDING AND 9223372036854775807 FOLLOWING) FROM a",
         "SELECT id, ST_Union(geom, 0.5) FROM zones GROUP BY id",
         "SELECT (WITH d AS (SELECT random() + a.id AS x) SELECT sum((SELECT x FROM d WHERE b.id > 0)) FROM b) FROM a",

@@ -34,7 +34,7 @@ record TargetTable(Connection connection, String name) {
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind NOT IN ('i', 'S')
-        AND a.attnum > 0 AND a.attgenerated = ''
+        AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
       ORDER BY a.attnum""";
   private static final String GRANTEES =
       """

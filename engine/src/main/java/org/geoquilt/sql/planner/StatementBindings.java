@@ -230,7 +230,9 @@ final class StatementBindings implements Bindings {
     return lineage instanceof ColumnLineage.Read(TableName name, int index)
             && stored.containsKey(name)
             && index < stored.get(name).table().columns().size()
-        ? new ColumnOrigin(stored.get(name).table().oid(), index + 1)
+        ? new ColumnOrigin(
+            stored.get(name).table().oid(),
+            stored.get(name).table().columnIds().shown().ids().get(index))
         : ColumnOrigin.NONE;
   }
 

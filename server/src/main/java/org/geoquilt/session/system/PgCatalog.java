@@ -57,11 +57,11 @@ record PgCatalog(SystemCatalog database) {
             attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2,
             attnum int2, attndims int4=0, atttypmod int4, attstorage char=p, attcompression char=,
             attnotnull bool, atthasdef bool, atthasmissing bool=f, attidentity char,
-            attgenerated char, attisdropped bool=f, attislocal bool=t, attinhcount int4=0,
+            attgenerated char, attisdropped bool, attislocal bool=t, attinhcount int4=0,
             attcollation oid, attacl _text, attoptions _text=null, attfdwoptions _text=null,
             attalign char=i, attmissingval _text=null
             """,
-            () -> Stream.concat(database.attributes(), rowIds()).map(this::attribute)),
+            this::attributes),
         view(
             "pg_description",
             "objoid oid, classoid oid, objsubid int4, description text",
@@ -161,7 +161,7 @@ record PgCatalog(SystemCatalog database) {
         !relation.indexRules().isEmpty(),
         relation.isTemporary() ? "t" : "p",
         relation.kind(),
-        relation.columns().size(),
+        relation.columnNumbers().last(),
         relation.rules().stream().filter(TableRule.Check.class::isInstance).count(),
         rights().has(relation.oid(), Protection.Option.ROW_SECURITY),
         rights().has(relation.oid(), Protection.Option.FORCE_ROW_SECURITY),
@@ -170,14 +170,22 @@ record PgCatalog(SystemCatalog database) {
         rights().options(relation.oid()));
   }
 
-  private Object[] attribute(Attribute attribute) {
+  private Stream<Object[]> attributes() {
+    return Stream.concat(
+        Stream.concat(database.attributes(), rowIds()).map(each -> attribute(each, false)),
+        database.tables().stream()
+            .flatMap(PgRelation::droppedAttributes)
+            .map(each -> attribute(each, true)));
+  }
+
+  private Object[] attribute(Attribute attribute, boolean dropped) {
     Column column = attribute.column();
     List<TableRule> rules = attribute.relation().rules();
 
     return row(
         attribute.relation().oid(),
         column.name(),
-        column.type().oid(),
+        dropped ? 0 : column.type().oid(),
         CatalogType.length(column.type()),
         attribute.number(),
         CatalogType.modifier(column),
@@ -187,6 +195,7 @@ record PgCatalog(SystemCatalog database) {
             ? "a"
             : rules.contains(new TableRule.Identity(column.name(), false)) ? "d" : "",
         attribute.isGenerated() ? "s" : "",
+        dropped,
         column.collated() ? PgTypes.C_COLLATION_OID : 0,
         rights().acl(attribute));
   }

@@ -59,7 +59,11 @@ record PgDependencies(SystemCatalog database) {
                     Oids.shown(each.sequence().oid()),
                     CatalogOids.CLASS,
                     Oids.shown(each.table().oid()),
-                    each.table().columns().indexOf(each.column()) + 1,
+                    each.table()
+                        .columnIds()
+                        .shown()
+                        .ids()
+                        .get(each.table().columns().indexOf(each.column())),
                     each.sequence().isOfIdentityColumn() ? INTERNAL : AUTOMATIC));
   }
 

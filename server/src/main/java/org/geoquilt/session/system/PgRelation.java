@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
@@ -14,6 +15,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.planner.PortableText;
@@ -27,7 +29,18 @@ record PgRelation(
     String kind,
     List<Column> columns,
     long rows,
-    List<TableRule> rules) {
+    List<TableRule> rules,
+    ColumnIds columnNumbers) {
+  PgRelation(
+      long oid,
+      String schema,
+      String name,
+      String kind,
+      List<Column> columns,
+      long rows,
+      List<TableRule> rules) {
+    this(oid, schema, name, kind, columns, rows, rules, ColumnIds.ofNew(columns.size()));
+  }
 
   /** One of a relation's columns, numbered from 1. */
   record Attribute(PgRelation relation, int number, Column column) {
@@ -47,7 +60,8 @@ record PgRelation(
         table.kind().code(),
         table.columns(),
         table.rows(),
-        table.rules());
+        table.rules(),
+        table.columnIds().shown());
   }
 
   static PgRelation of(Sequence sequence, String schema) {
@@ -71,7 +85,8 @@ record PgRelation(
         kind,
         columns,
         rows,
-        rules.stream().map(rule -> qualified(rule, qualify)).toList());
+        rules.stream().map(rule -> qualified(rule, qualify)).toList(),
+        columnNumbers);
   }
 
   private TableRule qualified(TableRule rule, UnaryOperator<String> qualify) {
@@ -108,7 +123,19 @@ record PgRelation(
 
   Stream<Attribute> attributes() {
     return IntStream.range(0, columns.size())
-        .mapToObj(index -> new Attribute(this, index + 1, columns.get(index)));
+        .mapToObj(index -> new Attribute(this, columnNumbers.ids().get(index), columns.get(index)));
+  }
+
+  /** Returns an attribute for each dropped column, since pg_dump refuses a gap in the numbers. */
+  Stream<Attribute> droppedAttributes() {
+    return IntStream.rangeClosed(1, columnNumbers.last())
+        .filter(number -> !columnNumbers.ids().contains(number))
+        .mapToObj(
+            number ->
+                new Attribute(
+                    this,
+                    number,
+                    new Column("........pg.dropped." + number + "........", Type.INTEGER)));
   }
 
   /** As a {@code regclass} prints, so that SQL can be made of it. */
@@ -168,7 +195,9 @@ record PgRelation(
   }
 
   List<Long> numbers(List<String> names) {
-    return Column.positions(columns, names).stream().map(position -> position + 1L).toList();
+    return Column.positions(columns, names).stream()
+        .map(position -> (long) columnNumbers.ids().get(position))
+        .toList();
   }
 
   boolean isTable() {

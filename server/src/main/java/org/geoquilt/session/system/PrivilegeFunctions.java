@@ -222,7 +222,7 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
               each -> {
                 int id =
                     database.object(relation.oid()).orElse(null) instanceof Table table
-                        ? table.columnIds().ids().get(each.number() - 1)
+                        ? table.columnId(each.column().name())
                         : Grant.WHOLE;
                 answers.put(
                     relation.oid()
@@ -237,16 +237,11 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
         Expressions.call("||", prefix, Expressions.cast(column, Type.TEXT)), answers, Type.BOOLEAN);
   }
 
-  /** PostgreSQL keeps the number of a dropped column, so only one from the catalog is certain. */
   private static void checkNamesColumn(Expr column, PgRelation relation) {
     if (column instanceof Expr.Constant(String name, Type _)
         && !name.equals("oid")
         && !name.equals(RowIdColumn.CTID)) {
       Column.positions(relation.columns(), List.of(name));
-    } else if (column instanceof Expr.Constant(Long number, Type _)
-        && number != 0
-        && number <= relation.columns().size()) {
-      throw SqlException.unsupported("naming a column by a constant number");
     }
   }
 

@@ -131,11 +131,11 @@ record PrivilegeViews(SystemCatalog database) {
 
   /** Returns the value of {@code attacl}. */
   List<String> acl(PgRelation.Attribute attribute) {
-    if (attribute.number() < 1
+    if (!attribute.relation().columnNumbers().ids().contains(attribute.number())
         || !(database.object(attribute.relation().oid()).orElse(null) instanceof Table table)) {
       return null;
     }
-    int id = table.columnIds().ids().get(attribute.number() - 1);
+    int id = table.columnId(attribute.column().name());
     List<String> items =
         items(
             table.protection().grants().stream().filter(grant -> grant.column() == id),
