@@ -48,7 +48,6 @@ class SqlFunctionsTest {
   }
 
   @Test
-  @KnownBug(name = "grouping-by-a-function", failsWith = "GROUP BY")
   void testGroupByFunctionWhoseBodyIsAQuery() throws SQLException {
     assertThat(
             sql.run("SELECT above(id / 5), count(*) FROM nests GROUP BY above(id / 5) ORDER BY 1"))

@@ -2,11 +2,13 @@ package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Token.Kind;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
@@ -218,8 +220,12 @@ final class OperandGrammar {
   }
 
   private SqlNode scalarSubquery() {
+    List<Token> rest = tokens.rest();
     SqlNode query = tokens.bracketed(queries::query);
-    return nodes.headed(QueryGrammar.firstHeading(query), use(Use.SCALAR, null, List.of(), query));
+    List<Token> written = rest.subList(0, rest.size() - tokens.rest().size());
+    return nodes.headed(
+        QueryGrammar.firstHeading(query),
+        nodes.writtenAs(written, (SqlCall) use(Use.SCALAR, null, List.of(), query)));
   }
 
   SqlNode subquery(Use use, String operator, List<SqlNode> compared) {

@@ -68,7 +68,7 @@ record QueryInliner(NameResolver names, StatementRights rights) {
       query =
           ImmutableList.<Token>builder()
               .addAll(query.subList(0, call.start()))
-              .addAll(Lexer.tokens(subquery(call, query, nodes, ARGUMENTS + calls)))
+              .addAll(Lexer.tokens(subquery(call, query, nodes)))
               .addAll(query.subList(endOf(call, query), query.size()))
               .build();
     }
@@ -78,7 +78,18 @@ record QueryInliner(NameResolver names, StatementRights rights) {
             .formatted(MAX_CALLS, MAX_ADDED_TOKENS));
   }
 
-  private String subquery(CallSite call, List<Token> query, NodeFactory nodes, String row) {
+  /** The name depends on the call alone, so that a grouping finds two equal calls equal. */
+  private static String rowOfArguments(CallSite call, List<Token> query) {
+    Tokens written = new Tokens(query.subList(call.start(), call.end()));
+    int number = 0;
+    while (written.mentions(ARGUMENTS + number)) {
+      number++;
+    }
+    return ARGUMENTS + number;
+  }
+
+  private String subquery(CallSite call, List<Token> query, NodeFactory nodes) {
+    String row = rowOfArguments(call, query);
     FunctionBody body = callable(call, query, nodes);
     List<String> bound = new ArrayList<>();
     List<String> values = new ArrayList<>();

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -24,6 +25,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 
 /**
@@ -80,6 +82,13 @@ public final class NodeFactory {
       return literal(new Expr.Constant("regtype", Type.TEXT));
     }
     return call(function, operands);
+  }
+
+  /** Returns the call of a scalar subquery, made equal to all that are written alike. */
+  public SqlNode writtenAs(List<Token> written, SqlCall call) {
+    return new OpaqueOperator.Scalar(
+            call.getOperator().getName(), OpaqueOperator.meaningOf(call), written)
+        .createCall(NOWHERE, call.getOperandList());
   }
 
   /** All uses of a parameter have one name, and so are the same to GROUP BY. */

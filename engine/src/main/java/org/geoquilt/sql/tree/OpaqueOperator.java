@@ -1,20 +1,24 @@
 package org.geoquilt.sql.tree;
 
+import java.util.List;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSyntax;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.util.Optionality;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.sql.lexer.Token;
 
 /**
  * An operator of which Calcite knows only whether it aggregates, and whether it is the same as
@@ -46,9 +50,24 @@ public sealed interface OpaqueOperator {
   final class Scalar extends SqlOperator implements OpaqueOperator {
     private final CallMeaning meaning;
 
+    /** These are the tokens of its one call if that is a {@link WrittenCall}, or else none. */
+    private final List<Token> written;
+
     public Scalar(String name, CallMeaning meaning) {
+      this(name, meaning, List.of());
+    }
+
+    Scalar(String name, CallMeaning meaning, List<Token> written) {
       super(name, SqlKind.OTHER, 100, true, ReturnTypes.BOOLEAN_FORCE_NULLABLE, null, null);
       this.meaning = meaning;
+      this.written = written;
+    }
+
+    @Override
+    public SqlCall createCall(SqlLiteral qualifier, SqlParserPos position, SqlNode... operands) {
+      return written.isEmpty()
+          ? super.createCall(qualifier, position, operands)
+          : new WrittenCall(this, List.of(operands), written);
     }
 
     @Override
