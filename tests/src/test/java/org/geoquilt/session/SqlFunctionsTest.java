@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,7 +54,6 @@ class SqlFunctionsTest {
   }
 
   @Test
-  @KnownBug(name = "refresh-over-a-table-function", failsWith = "not supported")
   void testRefreshViewOverTableFunction() throws SQLException {
     sql.run("CREATE FUNCTION ids() RETURNS TABLE(i int) LANGUAGE sql AS 'SELECT id FROM nests'");
     sql.run("CREATE MATERIALIZED VIEW listed AS SELECT * FROM ids()");

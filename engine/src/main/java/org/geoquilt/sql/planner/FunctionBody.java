@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
@@ -114,6 +115,14 @@ final class FunctionBody {
                         || names.environment().rights().authorityOf(each.owningRole()).owns(caller))
             .toList();
     return names.isOfStoredText() && !trusted.isEmpty() ? trusted : overloads;
+  }
+
+  /** Returns the stored relations and the functions that its names mean now. */
+  List<Relation> relations() {
+    return Stream.<Relation>concat(
+            nodes.tables().stream().flatMap(table -> names.find(table).stream()),
+            calls().stream().flatMap(call -> overloads(call, definition.body(), names).stream()))
+        .toList();
   }
 
   Collection<CallSite> calls() {

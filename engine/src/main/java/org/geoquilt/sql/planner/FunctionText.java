@@ -33,7 +33,13 @@ public final class FunctionText {
             FunctionDefinition.of(function).body(),
             environment,
             (probed, prober) -> FunctionCheck.requireValid(withBody(function, probed), prober));
-    List<Token> body = calls.text();
+    List<Token> body =
+        TimeLiterals.forAnySession(
+            calls.text(),
+            () -> {
+              FunctionCheck.requireValid(function, environment);
+              return function;
+            });
     Set<Long> called = calls.called();
     Namespace namespace = environment.snapshot().namespace();
     List<ViewSource> sources = new ArrayList<>();

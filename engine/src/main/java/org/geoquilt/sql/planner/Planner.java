@@ -92,9 +92,13 @@ public final class Planner {
   }
 
   private static PlannedQuery planView(Table view, StatementBindings bindings) {
+    InlinedRefresh inlined = new InlinedRefresh(view, bindings.environment());
+    if (inlined.applies()) {
+      return inlined.plan(bindings);
+    }
     return bindings.plan(
         names -> {
-          names.access().beginRefresh();
+          names.access().beginRefresh(List.of());
           return new PlannedQuery(names.queryOf(view).result(names.withRows()), view.columns());
         });
   }
@@ -124,13 +128,18 @@ public final class Planner {
   /** Fails if the text that a backup would hold for a view cannot be planned. */
   public static void requireRestorable(Table view, NameEnvironment environment) {
     TableRule.View rule = view.view().orElseThrow();
-    String text = ViewText.current(rule, environment.snapshot().namespace());
-    StatementBindings bindings = describing(environment).underPublicPath();
     PlannedQuery _ =
-        bindings.plan(
+        describeUnderPublicPath(
+            ViewText.current(rule, environment.snapshot().namespace()), environment);
+  }
+
+  static PlannedQuery describeUnderPublicPath(String query, NameEnvironment environment) {
+    return describing(environment)
+        .underPublicPath()
+        .plan(
             names ->
                 new QueryPlanner(environment, names)
-                    .select(new Statement.Query(Lexer.tokens(text))));
+                    .select(new Statement.Query(Lexer.tokens(query))));
   }
 
   /** The columns that a view had in an earlier release, whose backup gives only their names. */

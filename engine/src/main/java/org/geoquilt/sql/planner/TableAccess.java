@@ -137,9 +137,13 @@ final class TableAccess {
     }
   }
 
-  /** Says that the query's rows are stored in a materialised view, as that view's owner. */
-  void beginRefresh() {
-    authors = List.of();
+  /**
+   * Says that the query's rows are stored in a materialised view, as that view's owner. The bodies
+   * of the inlined functions read with that owner's rights, as an invoker's view does.
+   */
+  void beginRefresh(List<UserFunction> inlined) {
+    authors = inlined.stream().map(function -> rights.current(function).owningRole()).toList();
+    readsAsInvoker = !inlined.isEmpty();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.DateOrder;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
@@ -83,11 +85,23 @@ public final class TimeLiterals {
   /** A default that is kept, as it may be put among the tokens of this session's statement. */
   static List<Token> ofDefault(Table table, TableRule.Default rule, NameEnvironment environment) {
     String sql = SequenceLiterals.sql(rule, environment);
-    return unambiguous(
-        Lexer.tokens(sql),
-        TimeSettings.DEFAULT,
-        SessionZone.ofLiterals(),
-        () -> value(table, rule.column(), sql, environment));
+    return forSession(Lexer.tokens(sql), () -> value(table, rule.column(), sql, environment));
+  }
+
+  /** Returns stored text as it may be put among the tokens of this session's statement. */
+  static List<Token> forSession(List<Token> stored, Supplier<?> planning) {
+    return unambiguous(stored, TimeSettings.DEFAULT, SessionZone.ofLiterals(), planning);
+  }
+
+  /** Returns this session's text as it may be put among the tokens of any session's statement. */
+  static List<Token> forAnySession(List<Token> written, Supplier<?> planning) {
+    List<Token> fixed = written;
+    for (DateOrder order : DateOrder.values()) {
+      // No session has this zone, so a literal that means the same in it does so in all.
+      TimeSettings reader = new TimeSettings(ZoneOffset.ofTotalSeconds(1), order);
+      fixed = unambiguous(fixed, SessionZone.settings(), reader, planning);
+    }
+    return fixed;
   }
 
   private static Expr value(Table table, String column, String sql, NameEnvironment environment) {

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translator;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -86,8 +87,17 @@ public record ViewQuery(
   }
 
   private OrderedPlan checked(OrderedPlan rows, List<Expr> more) {
+    List<Expr> typed =
+        fitted(name, positions().stream().map(rows.columns()::get).toList(), columns);
+    return OrderedPlan.project(
+        PlanLimits.checked(rows.plan()), PlanBuilder.concat(typed, more), rows.order());
+  }
+
+  /**
+   * Converts the values of a view's query to the types of the view's columns, or fails with 42804.
+   */
+  public static List<Expr> fitted(String name, List<Expr> values, List<Column> columns) {
     List<Type> types = columns.stream().map(Column::type).toList();
-    List<Expr> values = positions().stream().map(rows.columns()::get).toList();
     if (!fits(values.stream().map(Expr::type).toList(), types)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
@@ -95,12 +105,7 @@ public record ViewQuery(
           "Drop it and create it again.",
           null);
     }
-    List<Expr> typed =
-        IntStream.range(0, types.size())
-            .mapToObj(i -> Expressions.cast(values.get(i), types.get(i)))
-            .toList();
-    return OrderedPlan.project(
-        PlanLimits.checked(rows.plan()), PlanBuilder.concat(typed, more), rows.order());
+    return Streams.zip(values.stream(), types.stream(), Expressions::cast).toList();
   }
 
   /**

@@ -1,22 +1,19 @@
 package org.geoquilt.session.statement;
 
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.planner.InlinedRefresh;
+import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.StatementRights;
 
 /**
@@ -39,21 +36,15 @@ final class RefreshRights {
   /** The owners of those views and functions, but for any that has all the rights of its owner. */
   private final List<Authority> authors;
 
-  RefreshRights(Table view, StatementRights ofOwner, Namespace namespace) {
+  RefreshRights(Table view, StatementRights ofOwner, NameEnvironment environment) {
     this.view = view;
     this.ofOwner = ofOwner;
-    Traverser<Relation> texts =
-        Traverser.forGraph(
-            user ->
-                user.dependencies().stream()
-                    .flatMap(oid -> namespace.relation(oid).stream())
-                    .filter(
-                        used -> used.kind() == RelationKind.VIEW || used instanceof UserFunction)
-                    .toList());
     List<Relation> foreign =
-        Streams.stream(texts.breadthFirst(view))
-            .filter(text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
-            .toList();
+        new InlinedRefresh(view, environment)
+            .texts().stream()
+                .filter(
+                    text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
+                .toList();
     foreign.forEach(RefreshRights::checkMovesNoSequence);
     authors = foreign.stream().map(text -> ofOwner.authorityOf(text.owningRole())).toList();
   }

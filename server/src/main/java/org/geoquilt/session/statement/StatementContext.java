@@ -442,7 +442,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Anybody may have written the view, so it must not store what only this user may see. */
   public PlannedQuery planRefresh(Table view) {
     StatementRights ofOwner = rightsOf(view.owningRole());
-    refresh = new RefreshRights(view, ofOwner, snapshot().namespace());
+    refresh = with(ofOwner, () -> new RefreshRights(view, ofOwner, this));
     PlannedQuery rows = with(ofOwner, () -> Planner.planView(view, this));
     rights.adopt(ofOwner);
     return rows;
