@@ -84,6 +84,7 @@ public enum Type {
   GEOGRAPHY_ARRAY(GEOGRAPHY),
   VARCHAR_ARRAY(VARCHAR),
   BPCHAR_ARRAY(BPCHAR),
+  NAME_ARRAY(NAME),
   REGCLASS_ARRAY(REGCLASS),
   REGTYPE_ARRAY(REGTYPE),
   REGNAMESPACE_ARRAY(REGNAMESPACE),
@@ -133,10 +134,10 @@ public enum Type {
     return element;
   }
 
-  /** The type of an array of this. The catalog's kinds of string share that of text. */
+  /** The type of an array of this. The type "char" shares that of text. */
   public Type array() {
     for (Type type : values()) {
-      if (type.element == (this == NAME || this == CHAR ? TEXT : this)) {
+      if (type.element == (this == CHAR ? TEXT : this)) {
         return type;
       }
     }
@@ -169,6 +170,7 @@ public enum Type {
       case DOUBLE -> 701;
       case UNKNOWN -> 705;
       case SMALLINT_ARRAY -> 1005;
+      case NAME_ARRAY -> 1003;
       case INTEGER_ARRAY -> 1007;
       case TEXT_ARRAY -> 1009;
       case BPCHAR_ARRAY -> 1014;

@@ -110,7 +110,7 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
           Derivation.NAME;
       case null, default ->
           strongest(
-              Stream.concat(Stream.of(nameIf(type == Type.NAME)), operands.stream().map(this::of)));
+              Stream.concat(Stream.of(nameIf(holdsNames(type))), operands.stream().map(this::of)));
     };
   }
 
@@ -162,10 +162,14 @@ record NameCollation(Bindings bindings, Known known, RelNode operator, List<Deri
           && inView(view.bindings()).isName(view.root(), view.positions().get(column));
     }
     Column stored = bindings.columns(table).get(column);
-    return stored.type() == Type.NAME
+    return holdsNames(stored.type())
         || stored.collated()
         || "information_schema".equals(table.schema())
         || (table.name().equals("pg_description") && !TableName.PUBLIC.equals(table.schema()));
+  }
+
+  private static boolean holdsNames(Type type) {
+    return type == Type.NAME || type == Type.NAME_ARRAY;
   }
 
   private static Derivation nameIf(boolean isName) {
