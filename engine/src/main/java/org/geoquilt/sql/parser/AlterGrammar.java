@@ -15,7 +15,6 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.statement.RightsChange;
@@ -63,18 +62,22 @@ final class AlterGrammar {
     return new Statement.AlterTable("ALTER TABLE", table, ifExists, actions(tokens), null);
   }
 
-  /** As in PostgreSQL, those that drop something come first, wherever they are written. */
+  /** As in PostgreSQL, drops come first and then new columns, wherever they are written. */
   private static List<Consumer<TableDefinitionEditor>> actions(Tokens tokens) {
     List<Consumer<TableDefinitionEditor>> drops = new ArrayList<>();
+    List<Consumer<TableDefinitionEditor>> columns = new ArrayList<>();
     List<Consumer<TableDefinitionEditor>> others = new ArrayList<>();
     do {
       boolean dropping =
           tokens.at("drop")
               || (tokens.at("alter")
                   && tokens.peek(tokens.peek(1).is("column") ? 3 : 2).is("drop"));
-      (dropping ? drops : others).add(new TableElementGrammar(tokens).alteration());
+      boolean addsColumn =
+          tokens.at("add") && !TableElementGrammar.beginsConstraint(tokens.peek(1));
+      (dropping ? drops : addsColumn ? columns : others)
+          .add(new TableElementGrammar(tokens).alteration());
     } while (tokens.accept(","));
-    return PlanBuilder.concat(drops, others);
+    return Stream.of(drops, columns, others).flatMap(List::stream).toList();
   }
 
   /** One action about how PostgreSQL stores the relation, which has no effect here. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -52,7 +53,7 @@ final class TableElementGrammar {
     List<Consumer<TableDefinitionEditor>> constraints = new ArrayList<>();
     tokens.expect("(");
     for (boolean more = !tokens.at(")"); more; more = tokens.accept(",")) {
-      if (atConstraint()) {
+      if (beginsConstraint(tokens.peek())) {
         constraints.add(constraint(null));
       } else {
         column().accept(editor);
@@ -66,7 +67,7 @@ final class TableElementGrammar {
   /** One action of ALTER TABLE. */
   Consumer<TableDefinitionEditor> alteration() {
     if (tokens.accept("add")) {
-      return atConstraint() ? constraint(null) : addedColumn();
+      return beginsConstraint(tokens.peek()) ? constraint(null) : addedColumn();
     }
     if (tokens.at("set", "(")) {
       tokens.next();
@@ -218,8 +219,8 @@ final class TableElementGrammar {
     return editor -> editor.alterIdentity(column, chosen, options.clauses());
   }
 
-  private boolean atConstraint() {
-    return tokens.atAny("constraint", "primary", "unique", "check", "foreign");
+  static boolean beginsConstraint(Token token) {
+    return Stream.of("constraint", "primary", "unique", "check", "foreign").anyMatch(token::is);
   }
 
   /** Of one column, or with null of the table. */
