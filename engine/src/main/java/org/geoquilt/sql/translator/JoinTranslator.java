@@ -6,6 +6,7 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
@@ -50,12 +51,15 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
   }
 
   /** Threads share the algebra, so this avoids {@code create}, which fills Calcite's caches. */
-  private static RelNode filter(RelNode input, RexNode condition) {
+  static RelNode filter(RelNode input, RexNode condition) {
     return new LogicalFilter(
         input.getCluster(), input.getTraitSet(), input, condition, ImmutableSet.of());
   }
 
-  private static RexNode conjunction(List<RexNode> terms, RelNode owner) {
+  static RexNode conjunction(List<RexNode> terms, RelNode owner) {
+    if (terms.isEmpty()) {
+      return owner.getCluster().getRexBuilder().makeLiteral(true);
+    }
     OpaqueOperator.Scalar and = new OpaqueOperator.Scalar("and", new CallMeaning.Function("and"));
     return owner.getCluster().getRexBuilder().makeCall(terms.getFirst().getType(), and, terms);
   }
@@ -125,9 +129,20 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
   }
 
   private RexNode on() {
-    return isLateral(node)
-        ? OpaqueCalls.operands(node.getCondition()).getFirst()
-        : node.getCondition();
+    return on(node);
+  }
+
+  static RexNode on(LogicalJoin join) {
+    return isLateral(join)
+        ? OpaqueCalls.operands(join.getCondition()).getFirst()
+        : join.getCondition();
+  }
+
+  /** Returns the condition that the join would have with another ON. */
+  static RexNode withOn(LogicalJoin join, RexNode on) {
+    return isLateral(join) && join.getCondition() instanceof RexCall lateral
+        ? lateral.clone(lateral.getType(), List.of(on, lateral.getOperands().getLast()))
+        : on;
   }
 
   /** The two relations' own columns, in a pair of their plans' rows. */

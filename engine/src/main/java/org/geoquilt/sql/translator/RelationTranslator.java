@@ -201,7 +201,8 @@ public record RelationTranslator(
           withQuery(mark.getInput(), use, ordered);
       case LogicalFilter filter ->
           where(filter.getInput(), OpaqueCalls.conjuncts(filter.getCondition()), ordered);
-      case LogicalJoin join -> new JoinTranslator(this, join).translate(ordered);
+      case LogicalJoin join ->
+          new JoinTranslator(this, VolatileTerms.fromOn(join)).translate(ordered);
       case GroupingSets groups -> AggregateTranslator.translate(this, groups, ordered);
       case LogicalSort sort -> new SortTranslator(this, sort).translate(ordered);
       case SetOp sets -> SetOperationTranslator.translate(this, sets, ordered);
@@ -239,7 +240,9 @@ public record RelationTranslator(
     List<RexNode> remaining = new ArrayList<>(terms);
     OrderedPlan input =
         typed(
-            from instanceof LogicalJoin join ? JoinTranslator.filteringLeft(join, remaining) : from,
+            from instanceof LogicalJoin join
+                ? JoinTranslator.filteringLeft(VolatileTerms.fromWhere(join, remaining), remaining)
+                : from,
             ordered);
     RowScope row = RowScope.over(input.plan(), captured);
     new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(remaining, "WHERE");

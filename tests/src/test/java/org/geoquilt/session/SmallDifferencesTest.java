@@ -1,0 +1,94 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rare forms of SQL, with the answers that PostgreSQL gives. */
+class SmallDifferencesTest {
+  private static TestCluster cluster;
+  private SqlClient sql;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster = new TestCluster(3);
+    try (SqlClient owner = new SqlClient(cluster.connect())) {
+      owner.run(
+          "CREATE TABLE plots AS SELECT i AS id, 0.5 AS share, ST_Point(i % 2, 0) AS geom FROM generate_series(1, 60) i");
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    sql = new SqlClient(cluster.connect());
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    sql.close();
+  }
+
+  /** A row of the sampled side has all its 30 partners, or none. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "plots a JOIN plots b ON a.id % 2 = b.id % 2 AND random() < a.share",
+        "plots b JOIN plots a ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
+        "plots b LEFT JOIN plots a ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
+        "plots a RIGHT JOIN plots b ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
+        "plots a JOIN generate_series(1, 30) b ON random() < a.share",
+        "plots b, plots a, plots c WHERE a.id % 2 = b.id % 2 AND c.id = b.id AND random() < a.share"
+      })
+  void testVolatileConditionOnOneSideIsAskedOnceForEachOfItsRows(String join) throws SQLException {
+    assertThat(sql.run("SELECT count(*) FROM " + join + " GROUP BY a.id"))
+        .containsOnly("30")
+        .hasSizeLessThan(60);
+  }
+
+  @Test
+  void testVolatileConditionWithoutColumnsIsAskedForEachPair() throws SQLException {
+    assertThat(
+            sql.run(
+                "SELECT DISTINCT count(*) FROM plots a JOIN plots b ON random() < 0.5 GROUP BY a.id"))
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void testArrayOfNamesHoldsNames() throws SQLException {
+    sql.run("CREATE TABLE labels (names name[]); INSERT INTO labels VALUES ('{éa}')");
+    assertThat(
+            sql.run(
+                "SELECT upper(names[1]), pg_typeof(names), length((ARRAY[repeat('a', 70)]::name[])[1]) FROM labels"))
+        .containsExactly("éA|name[]|63");
+  }
+
+  @Test
+  void testAlterTableAddsColumnsBeforeTheirRules() throws SQLException {
+    sql.run("CREATE TABLE grown AS SELECT 1 AS a");
+    sql.run("ALTER TABLE grown ADD UNIQUE (b), ALTER b SET DEFAULT 3, ADD b int DEFAULT 2");
+    sql.run("INSERT INTO grown VALUES (4)");
+    assertThat(sql.run("TABLE grown ORDER BY a")).containsExactly("1|2", "4|3");
+    assertThat(sql.failure("ALTER TABLE grown ADD d int DEFAULT 1, ALTER d DROP DEFAULT"))
+        .isEqualTo("42703");
+  }
+
+  @Test
+  void testCopyDoesNotFillAMaterializedView() throws SQLException {
+    sql.run("CREATE MATERIALIZED VIEW unfilled AS SELECT 1 AS a WITH NO DATA");
+    assertThatThrownBy(() -> sql.copy("unfilled", "2\n")).hasMessageContaining("changing the view");
+  }
+}
