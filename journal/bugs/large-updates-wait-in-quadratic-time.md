@@ -1,15 +1,18 @@
-# Large updates of the same rows took quadratic time
+# Large updates of the same rows took far longer together than in turn
 
 **Found by** an independent test of the new locks, before their release.
 
 **How it showed.** 36 clients each updated the same 20,000 rows at once, and most ran into a timeout of six times the serial time.
 
-**Still open.** After the change below, the case stored only 11 of 36 updates in time, so there is another cause. One that is yet to be tried: `LoadCommitter.commit` waits for merges while the transaction still has its locks.
+**Two wrong guesses.** The first, made by reading, was that the workers write such an update, so that all waiters wake and run again after each commit. That was true only above 32,768 rows, where a restart now locks its old ids again and keeps the others queued.
+The second was that a load waits for merges while it has its locks.
 
-**One cause, found by reading.** The workers write such an update, so the new ids are unknown and the queue cannot follow them. A statement that restarted gave up the old ids, so all waiters woke and ran again after each commit.
+**Cause.** The commits came after 1.2, 2.2, 3.6, 6.0, 9.1, 13.4, 18.9, 25, 33 and 43 s, so each took longer than the last, although fewer waited. Three thread dumps of three showed the keeper in `RecentChanges.successorsOf`.
+A waiter kept every id that each of its rows had ever had. After each commit it followed the whole chain from every one of them, under the lock table's monitor.
 
-**Partial fix.** Such a statement locks its old ids again with the new ones, and the other waiters stay queued behind it.
+**Fix.** A queued request replaces a row's id by its latest one, and remembers only the id that it first asked for. The search for a blocker stops at the first.
 
-**Test.** `TransactionLocksTest.testRestartKeepsTheQueueOfRowsWhoseNewIdsAreUnknown`, which failed without the fix.
+**Tests.** `LockTableTest.testWaiterCarriesOneIdForEachRowHoweverLongItWaits` counts the ids that 35 waiters for 100 rows carry. It wants 3,500, and found 126,000 without the fix.
+`TransactionLocksTest.testRestartKeepsTheQueueOfRowsWhoseNewIdsAreUnknown` failed without the fix for the first guess.
 
-**Cost.** A restarted statement holds up to twice as many locks.
+**Cost.** A commit still costs the keeper one step for each of its rows and each waiter. A statement that restarts whole holds up to twice as many locks.

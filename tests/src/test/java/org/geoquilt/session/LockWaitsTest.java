@@ -114,6 +114,8 @@ class LockWaitsTest {
         "UPDATE @ SET n = n + 1 # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
         "UPDATE @ SET n = 5; INSERT INTO @ VALUES (3, 3)"
             + " # UPDATE @ SET n = (SELECT count(*) FROM @ o WHERE o.id <= @.id) + 10 # 1|11 2|12 3|3",
+        "UPDATE @ SET n = 5; INSERT INTO @ VALUES (0, 0)"
+            + " # UPDATE @ SET n = (SELECT count(*) FROM @ o WHERE o.id <= @.id) + 10 # 0|0 1|11 2|12",
         "UPDATE @ SET n = n + 1; TABLE @ # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
         "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (2, 2) # DELETE FROM @ WHERE n = 2 # 1|1 2|2",
         "UPDATE @ SET id = id + 2; UPDATE @ SET id = id + 2; INSERT INTO @ VALUES (1, 0) # UPDATE @ SET n = n + 10 # 1|0 5|11 6|12",
@@ -129,6 +131,44 @@ class LockWaitsTest {
       waiting.get();
       assertThat(rowsOf(table)).as(table).isEqualTo(rows);
     }
+  }
+
+  /** The first row gets the number of another partner, and the second keeps its own. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "DELETE FROM t USING plain p WHERE p.n = t.n # 1|2",
+        "DELETE FROM t WHERE n IN (SELECT n FROM plain) # 1|2",
+        "UPDATE t SET n = 10 * p.id FROM plain p WHERE p.n = t.n # 1|2 2|20",
+        "UPDATE t SET n = 10 * q.id FROM plain p, plain q WHERE p.id = t.id AND q.n = t.n # 1|2 2|20",
+        "UPDATE t SET n = 0 FROM plain p"
+            + " WHERE ST_DWithin(ST_Point(p.n, 0), ST_Point(t.n, 0), 0.5) # 1|2 2|0",
+        "DELETE FROM t USING plain p"
+            + " WHERE ST_DWithin(ST_Point(p.n, 0), ST_Point(t.n, 0), 0.5) # 1|2",
+        "UPDATE t SET n = 10 * t.n FROM plain p WHERE p.id = 2 AND p.n >= t.n # 1|20 2|20",
+        "UPDATE t SET n = (SELECT 10 * count(*) FROM plain q WHERE q.n <= t.n) FROM plain p"
+            + " WHERE p.n = t.n AND (SELECT count(*) FROM plain q WHERE q.n <= t.n) > 0 # 1|2 2|20",
+        "UPDATE t SET n = (SELECT 10 * id FROM plain p WHERE p.n = t.n) # 1|20 2|20",
+        "UPDATE t SET n = (SELECT 10 * id FROM plain p WHERE p.n = t.n"
+            + " UNION SELECT 10 * t.n) WHERE id = 1 # 1|20 2|2"
+      })
+  void testChangedRowIsJoinedOnlyToItsFormerPartners(String change, String rows) throws Exception {
+    ann.run("BEGIN; UPDATE t SET n = 2");
+    Future<?> waiting = startWaiting(bob, change, 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @Test
+  void testVolatileFunctionSeesWhatItsStatementWaitedFor() throws Exception {
+    ann.run("CREATE FUNCTION next_n() RETURNS int LANGUAGE sql AS 'SELECT max(n) + 1 FROM t'");
+    ann.run("BEGIN; UPDATE t SET n = next_n() WHERE id = 1");
+    Future<?> waiting = startWaiting(bob, "UPDATE t SET n = next_n() WHERE id = 1", 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo("1|4 2|2");
   }
 
   @Test

@@ -11,11 +11,12 @@ public sealed interface LockOutcome {
   /**
    * Another transaction has held one of the items, and has committed since the snapshot.
    *
-   * @param successors the ids that the wanted rows have had since, which are locked too
-   * @param changed those of all these rows whose change the keeper has been told of
+   * @param updated those of the wanted rows that have got other ids since
+   * @param successors their latest ids, in the same order, which are locked in their place
+   * @param changed those locked rows whose change the keeper knows of, but of no later id
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Changed(long[] successors, long[] changed) implements Grant {}
+  record Changed(long[] updated, long[] successors, long[] changed) implements Grant {}
 
   /** Only a query can tell whether the items have changed. */
   record Uncertain() implements Grant {}

@@ -255,7 +255,7 @@ final class LockTable {
     if (!isOpen || waiter.blocker != null) {
       return;
     }
-    waiter.blocker = holdersAgainst(waiter).stream().findAny().orElse(null);
+    waiter.blocker = holdersAgainst(waiter).findAny().orElse(null);
     if (waiter.blocker == null
         && requestsAhead(waiter).allMatch(ahead -> reaches(ahead, waiter, this::allAgainst))) {
       QueuedRequest request = waiter.request;
@@ -278,19 +278,14 @@ final class LockTable {
                 .take(owner, claim, items));
   }
 
-  /** Returns the other transactions that hold what this one waits for. */
-  private Set<Owner> holdersAgainst(Owner waiter) {
-    Set<Owner> found = new HashSet<>();
-    if (waiter.request != null) {
-      for (QueuedRequest.Wanted each : waiter.request.wanted()) {
-        SpaceHolders<Owner> holders = spaces.get(each.space());
-        if (holders != null) {
-          holders.addHolders(each.items(), each.claim().whole(), found);
-        }
-      }
-    }
-    found.remove(waiter);
-    return found;
+  /** Returns the other transactions that hold what this one waits for, some of them many times. */
+  private Stream<Owner> holdersAgainst(Owner waiter) {
+    return waiter.request == null
+        ? Stream.empty()
+        : waiter.request.wanted().stream()
+            .filter(each -> spaces.containsKey(each.space()))
+            .flatMap(each -> spaces.get(each.space()).holdersOf(each.items(), each.claim().whole()))
+            .filter(holder -> !holder.equals(waiter));
   }
 
   private Stream<Owner> requestsAhead(Owner waiter) {
@@ -301,18 +296,16 @@ final class LockTable {
             .filter(other -> other.request.conflictsWith(waiter.request));
   }
 
-  private Set<Owner> allAgainst(Owner waiter) {
-    Set<Owner> found = holdersAgainst(waiter);
-    requestsAhead(waiter).forEach(found::add);
-    return found;
+  private Stream<Owner> allAgainst(Owner waiter) {
+    return Stream.concat(holdersAgainst(waiter), requestsAhead(waiter));
   }
 
   /** Whether a path of one or more of these edges leads from one transaction to the other. */
-  private static boolean reaches(Owner from, Owner target, Function<Owner, Set<Owner>> edges) {
+  private static boolean reaches(Owner from, Owner target, Function<Owner, Stream<Owner>> edges) {
     Set<Owner> visited = new HashSet<>();
     Deque<Owner> unexplored = new ArrayDeque<>(List.of(from));
     while (!unexplored.isEmpty() && !visited.contains(target)) {
-      edges.apply(unexplored.remove()).stream().filter(visited::add).forEach(unexplored::add);
+      edges.apply(unexplored.remove()).filter(visited::add).forEach(unexplored::add);
     }
     return visited.contains(target);
   }

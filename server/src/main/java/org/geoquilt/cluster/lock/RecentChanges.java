@@ -2,15 +2,11 @@ package org.geoquilt.cluster.lock;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * A sliding window over the commits that held locks: when each item was last changed, and which id
@@ -104,36 +100,25 @@ final class RecentChanges {
         >= Math.max(completeAfter, window == null ? droppedThrough : window.completeAfter);
   }
 
-  /** Whether it knows of a change of any of the claim's items after this version. */
-  boolean hasChanged(LockClaim claim, long version) {
-    Window window = windows.get(claim.space());
-    return window != null
-        && window.lastChange > version
-        && (claim.whole()
-            || Arrays.stream(claim.items()).anyMatch(item -> window.changedAt.get(item) > version));
+  /** Whether it knows of a change in the space after this version. */
+  boolean hasChanged(LockSpace space, long version) {
+    Window window = windows.get(space);
+    return window != null && window.lastChange > version;
   }
 
-  /** Returns those of the items that it knows to have changed after this version. */
-  LongStream changedAmong(LockSpace space, LongCollection items, long version) {
+  /** Whether it knows of a change of the item after this version. */
+  boolean hasChanged(LockSpace space, long item, long version) {
     Window window = windows.get(space);
-    return items
-        .longStream()
-        .filter(item -> window != null && window.changedAt.get(item) > version);
+    return window != null && window.changedAt.get(item) > version;
   }
 
-  /** Returns all the ids that these rows are known to have had later. */
-  LongList successorsOf(LockSpace space, LongCollection rows) {
-    LongList found = new LongArrayList();
+  /** Returns the last id that a row is known to have had. Any other item stays as it is. */
+  long latestIdOf(LockSpace space, long item) {
     Window window = windows.get(space);
-    if (window != null && !window.successors.isEmpty()) {
-      rows.forEach(
-          row -> {
-            for (long id = row; window.successors.containsKey(id); ) {
-              id = window.successors.get(id);
-              found.add(id);
-            }
-          });
+    long id = item;
+    while (window != null && window.successors.containsKey(id)) {
+      id = window.successors.get(id);
     }
-    return found;
+    return id;
   }
 }

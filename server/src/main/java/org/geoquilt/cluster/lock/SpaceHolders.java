@@ -8,7 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Who holds the locks of one {@link LockSpace}. The holders are of type T. */
 final class SpaceHolders<T> {
@@ -22,10 +22,14 @@ final class SpaceHolders<T> {
 
   private final Multiset<T> ofWhole = HashMultiset.create();
 
-  /** Adds those who hold any of the items, or anything at all if the whole space is wanted. */
-  void addHolders(LongCollection items, boolean whole, Set<T> found) {
-    found.addAll((whole ? all : ofWhole).elementSet());
-    items.longStream().mapToObj(byItem::get).filter(Objects::nonNull).forEach(found::add);
+  /**
+   * Returns, lazily and with repetitions, those who hold any of the items, or anything at all if
+   * the whole space is wanted.
+   */
+  Stream<T> holdersOf(LongCollection items, boolean whole) {
+    return Stream.concat(
+        (whole ? all : ofWhole).elementSet().stream(),
+        items.longStream().mapToObj(byItem::get).filter(Objects::nonNull));
   }
 
   /** Takes those of the items that nobody holds, not even this holder. */

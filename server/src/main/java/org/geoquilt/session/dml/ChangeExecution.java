@@ -21,6 +21,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.VolatileReads;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -39,6 +40,9 @@ public final class ChangeExecution {
 
   /** It is present once an upsert has run. */
   private Optional<SkippedRows> skipped = Optional.empty();
+
+  /** An upsert has proposed so many rows. */
+  private long proposed;
 
   public ChangeExecution(
       StatementContext context, Statement.Change statement, boolean inBlock, Runnable checkpoint) {
@@ -71,12 +75,26 @@ public final class ChangeExecution {
   private ChangeResult runPinned() {
     String command = verb(statement).equals("INSERT") ? "INSERT 0" : verb(statement);
     if (!(statement instanceof Statement.Returning clause)) {
-      long count = write(statement, Optional.empty());
+      long count = writeAndCheck(Optional.empty());
       return new ChangeResult(command, count, List.of(), List.of(), List.of(), isOutdated);
     }
     Returning returning = new Returning(context, clause.outputs(), table);
-    long count = write(clause.change(), Optional.of(returning));
+    long count = writeAndCheck(Optional.of(returning));
     return returning.result(command, count, isOutdated, checkpoint);
+  }
+
+  private long writeAndCheck(Optional<Returning> returning) {
+    Statement.Change change = statement.withoutReturning();
+    Optional<Snapshot> before =
+        change instanceof Statement.Insert
+            ? Optional.empty()
+            : Optional.of(context.transaction().contents());
+    long count = write(change, returning);
+    if (count > 0 && !isOutdated) {
+      new VolatileReadCheck(context, table, before, checkpoint)
+          .run(statement, Math.max(count, proposed));
+    }
+    return count;
   }
 
   private long write(Statement.Change change, Optional<Returning> returning) {
@@ -106,9 +124,8 @@ public final class ChangeExecution {
       return count;
     }
     isOutdated = true;
-    Optional<RowChanges> narrowed =
-        outdated.candidates().map(StatementLocks.Candidates::ids).flatMap(recheck::narrowedTo);
-    if (narrowed.isEmpty()) {
+    Optional<RowChanges> narrowed = outdated.candidates().flatMap(recheck::narrowedTo);
+    if (narrowed.isEmpty() || VolatileReads.readsLatestRows(change.query(), context.names())) {
       return count;
     }
     undo.run();
@@ -182,6 +199,7 @@ public final class ChangeExecution {
     return () -> {
       long count = execution.run();
       skipped = Optional.of(execution.skipped());
+      proposed = execution.proposedRows();
       return count;
     };
   }

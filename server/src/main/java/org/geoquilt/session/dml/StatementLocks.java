@@ -1,6 +1,8 @@
 package org.geoquilt.session.dml;
 
 import com.google.common.base.Stopwatch;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -45,19 +47,21 @@ final class StatementLocks {
   record Outdated(Optional<Candidates> candidates) implements Verdict {}
 
   /**
-   * The ids of the rows that a statement has found, and of their later versions.
+   * The rows that a statement has found.
    *
-   * @param untouched those of them that no known commit has changed. If one is gone all the same,
-   *     the keeper has missed a commit, and the row may live on under an id that is not listed
+   * @param found the ids that they had then
+   * @param latest the last ids that they are known to have had, in the same order
+   * @param untouched those of the latter that no known commit has changed. If one is gone all the
+   *     same, the keeper has missed a commit, and the row may live on under another id
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Candidates(long[] ids, long[] untouched) {
+  record Candidates(long[] found, long[] latest, long[] untouched) {
     static Candidates of(long[] found, LockOutcome.Changed grant) {
-      LongSet rows = new LongOpenHashSet(found);
-      Arrays.stream(grant.successors()).forEach(rows::add);
-      long[] all = rows.toLongArray();
-      Arrays.stream(grant.changed()).forEach(rows::remove);
-      return new Candidates(all, rows.toLongArray());
+      Long2LongMap successors = new Long2LongOpenHashMap(grant.updated(), grant.successors());
+      long[] latest = Arrays.stream(found).map(id -> successors.getOrDefault(id, id)).toArray();
+      LongSet changed = new LongOpenHashSet(grant.changed());
+      return new Candidates(
+          found, latest, Arrays.stream(latest).filter(id -> !changed.contains(id)).toArray());
     }
   }
 

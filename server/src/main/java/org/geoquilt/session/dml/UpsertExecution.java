@@ -59,6 +59,7 @@ final class UpsertExecution {
   private final List<Batch> pending = new ArrayList<>();
   private long pendingRows;
   private long pendingBytes;
+  private long proposedRows;
   private long count;
   private final LongArrayList skipped = new LongArrayList();
 
@@ -117,9 +118,14 @@ final class UpsertExecution {
     return new SkippedRows(table.id(), skipped.toLongArray(), arbiters.upsert().updates());
   }
 
+  long proposedRows() {
+    return proposedRows;
+  }
+
   private void add(Batch proposed) {
     pending.add(proposed.flat());
     pendingRows += proposed.size();
+    proposedRows += proposed.size();
     pendingBytes += HeapSize.of(pending.getLast());
     context
         .memory()

@@ -118,6 +118,27 @@ class LockTableTest {
     assertThat(acquire(EVE, 0, 7)).isInstanceOf(LockOutcome.Changed.class);
   }
 
+  /** The ids that a grant lists are those that its request had to carry through the last commit. */
+  @Test
+  void testWaiterCarriesOneIdForEachRowHoweverLongItWaits() {
+    int writers = 36;
+    int rows = 100;
+    long[] found = LongStream.range(0, rows).toArray();
+    LongStream.range(0, writers).forEach(writer -> acquire(writer, 0, found));
+    long[] ids = found;
+    long carried = 0;
+    for (int writer = 1; writer < writers; writer++) {
+      long[] next = Arrays.stream(ids).map(id -> id + rows).toArray();
+      RowSuccessors moved = new RowSuccessors(ids, next, true);
+      table.release(LockRelease.atEnd(writer - 1, VERSION + writer, Map.of(TABLE, moved)));
+      LockOutcome.Changed grant = (LockOutcome.Changed) acquire(writer, 0, found);
+      assertThat(grant.successors()).contains(next);
+      carried += grant.successors().length + grant.changed().length;
+      ids = next;
+    }
+    assertThat(carried).isEqualTo((writers - 1L) * rows);
+  }
+
   @Test
   void testPartialReleaseKeepsEarlierLocks() {
     acquire(ANN, 0, 7);

@@ -32,7 +32,7 @@ class MissedCommitTest {
                     isFirst.getAndSet(false) && bob.sees("UPDATE t SET n = 1 WHERE id = 2");
                 return new LockProtocol.Decided(
                     changed
-                        ? new LockOutcome.Changed(new long[0], new long[0])
+                        ? new LockOutcome.Changed(new long[0], new long[0], new long[0])
                         : new LockOutcome.Unchanged());
               });
       Catalog catalog = cluster.catalog();
