@@ -8,10 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
@@ -83,12 +86,29 @@ public final class CallBinding {
 
   /** Returns the query of a new view or policy, with its arguments cast. */
   public static Statement.Query withCasts(Statement.Query query, NameEnvironment session) {
-    CallBinding binding =
-        new CallBinding(
-            query.tokens(),
-            session,
-            (probed, prober) -> Planner.describe(new Statement.Query(probed), prober, List.of()));
-    return new Statement.Query(binding.text());
+    return new Statement.Query(of(query, session).text());
+  }
+
+  /** Returns the sources of such a query without the overloads that it does not call. */
+  public static List<ViewSource> withoutUncalled(
+      List<ViewSource> sources, Statement.Query query, NameEnvironment session) {
+    Namespace namespace = session.snapshot().namespace();
+    Predicate<ViewSource> isFunction =
+        source -> ViewText.relationOf(source, namespace) instanceof UserFunction;
+    if (sources.stream().filter(isFunction).count() < 2) {
+      return sources;
+    }
+    Set<Long> called = of(query, session).called();
+    return sources.stream()
+        .filter(source -> !isFunction.test(source) || called.contains(source.oid()))
+        .toList();
+  }
+
+  private static CallBinding of(Statement.Query query, NameEnvironment session) {
+    return new CallBinding(
+        query.tokens(),
+        session,
+        (probed, prober) -> Planner.describe(new Statement.Query(probed), prober, List.of()));
   }
 
   /** Returns the text with those casts, and with the schema of each function outside public. */

@@ -293,7 +293,8 @@ public final class DdlStatements {
   private List<TableRule> viewOf(
       Schema schema, Statement.CreateTableAs rows, boolean materialised) {
     Namespace namespace = context.snapshot().namespace();
-    List<ViewSource> sources = ViewText.bind(rows.query(), context);
+    List<ViewSource> sources =
+        CallBinding.withoutUncalled(ViewText.bind(rows.query(), context), rows.query(), context);
     if (schema.isTemporary() && materialised) {
       throw SqlException.unsupported("a temporary materialized view");
     }

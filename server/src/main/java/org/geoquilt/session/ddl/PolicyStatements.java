@@ -144,8 +144,14 @@ record PolicyStatements(RightsEditor editor) {
         new Statement.Query(
             Lexer.tokens(
                 policy.mapConditions(text -> kept.contains(text) ? "" : text).asView().query()));
-    for (ViewSource source :
-        Iterables.concat(policy.sources(), ViewText.bind(query, editor.context()))) {
+    StatementContext context = editor.context();
+    List<Token> from = Lexer.tokens("FROM " + context.names().qualifiedName(table));
+    List<ViewSource> added =
+        CallBinding.withoutUncalled(
+            ViewText.bind(query, context),
+            new Statement.Query(PlanBuilder.concat(query.tokens(), from)),
+            context);
+    for (ViewSource source : Iterables.concat(policy.sources(), added)) {
       Relation used = editor.namespace().relation(source.oid()).orElseThrow();
       if (used instanceof Sequence
           || (editor.namespace().isTemporary(used) && !editor.namespace().isTemporary(table))) {
