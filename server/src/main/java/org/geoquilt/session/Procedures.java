@@ -20,6 +20,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.operator.write.GivenValues;
+import org.geoquilt.session.ddl.RestoredRights;
 import org.geoquilt.session.ddl.TableRestore;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.state.GatewayServices;
@@ -102,6 +103,9 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                   services.catalog().sequences(),
                   notices)
               .run(call);
+      case "system.close_restored/1" ->
+          new RestoredRights(context, notices)
+              .close(context.table(TableName.ofListed(arguments.getFirst())));
       case "system.restore_audit/nines" -> {
         transaction.requireUnused("system.restore_audit", inBlock);
         List<AuditEvent> events =

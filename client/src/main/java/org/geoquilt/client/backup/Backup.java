@@ -54,12 +54,22 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     List<Manifest.Definition> definitions = definitions();
     List<SavedLabel> labels = SavedLabel.readAll(connection, snapshot);
     List<List<String>> audit = SavedAudit.read(connection);
+    List<List<String>> dependencies = dependencies();
     makeDirectory();
     AtomicInteger nextFile = new AtomicInteger(1);
     List<Manifest.Rows> tables = saveAll(definitions, List.of(), nextFile);
     Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables, nextFile) : Map.of();
     Manifest manifest =
-        new Manifest(snapshot, taken, definitions, tables, labels, audit, snapshots);
+        new Manifest(
+            snapshot,
+            taken,
+            definitions,
+            tables,
+            labels,
+            audit,
+            dependencies,
+            List.of(),
+            snapshots);
     manifest.writeTo(directory);
     return manifest;
   }
@@ -87,7 +97,11 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
               named.get(2),
               definitions,
               saveAll(definitions, shared, nextFile),
-              List.of()));
+              List.of(),
+              List.of(),
+              dependencies(),
+              List.of(),
+              Map.of()));
     }
     return snapshots;
   }
@@ -118,18 +132,16 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
   }
 
   private List<Manifest.Definition> definitions() throws SQLException {
-    List<List<String>> rows =
-        TextResults.rows(readers.first(), "SELECT * FROM system.definitions ORDER BY \"position\"");
-
-    List<Manifest.Definition> definitions =
-        rows.stream()
-            .map(row -> new Manifest.Definition(row.get(1), row.get(2), row.get(3), row.get(4)))
-            .toList();
+    List<Manifest.Definition> definitions = Manifest.Definition.readAll(readers.first());
     // There is always a user, for those who may see them.
     if (definitions.stream().noneMatch(definition -> definition.kind().equals("user"))) {
       throw new IllegalStateException("a backup holds the users, so it needs an administrator");
     }
     return definitions;
+  }
+
+  private List<List<String>> dependencies() throws SQLException {
+    return TextResults.rows(readers.first(), RestoredBindings.DEPENDENCIES);
   }
 
   private void makeDirectory() throws IOException {

@@ -13,13 +13,18 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
+import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.Quoting;
 
 /**
@@ -29,7 +34,8 @@ import org.geoquilt.data.format.Quoting;
  * File       := {"format": 3, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
- *                "audit": [[text*]*], "snapshots": [Named*]}
+ *                "audit": [[text*]*], "dependencies": [[text, text]*], "gaps": [text*],
+ *                "snapshots": [Named*]}
  * Named      := {"name": text, "backup": Backup}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
@@ -37,11 +43,14 @@ import org.geoquilt.data.format.Quoting;
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
+ * Release 0.3.0 wrote neither dependencies nor gaps.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
  * @param labels of the loads that the snapshot shows
  * @param audit the rows of {@code system.audit}, with an empty text for NULL
+ * @param dependencies the rows of {@code system.dependencies}
+ * @param gaps says what history had given up of a snapshot before that was named
  * @param namedSnapshots the tables of each named snapshot. They may share files with the others
  */
 public record Manifest(
@@ -51,6 +60,8 @@ public record Manifest(
     List<Rows> tables,
     List<SavedLabel> labels,
     List<List<String>> audit,
+    List<List<String>> dependencies,
+    List<String> gaps,
     Map<String, Manifest> namedSnapshots) {
   static final String FILE = "manifest.json";
   private static final int FORMAT = 3;
@@ -64,6 +75,19 @@ public record Manifest(
   public record Definition(String kind, String name, String sql, String types) {
     public Definition(String kind, String name, String sql) {
       this(kind, name, sql, null);
+    }
+
+    /** Returns all that a connection sees, in their order. */
+    static List<Definition> readAll(Connection connection) throws SQLException {
+      return TextResults.rows(connection, "SELECT * FROM system.definitions ORDER BY \"position\"")
+          .stream()
+          .map(row -> new Definition(row.get(1), row.get(2), row.get(3), row.get(4)))
+          .toList();
+    }
+
+    /** Whether it makes a table that is no materialised view. */
+    boolean isPlainTable() {
+      return sql.startsWith("CREATE TABLE");
     }
 
     /** The statement that runs it, if it is what it claims to be. */
@@ -93,14 +117,27 @@ public record Manifest(
    */
   public record Rows(String table, String file, long count, String sha256, boolean numbered) {}
 
-  /** A manifest without an audit and named snapshots. */
+  /** A manifest without an audit, dependencies, gaps and named snapshots. */
   public Manifest(
       long snapshot,
       String taken,
       List<Definition> definitions,
       List<Rows> tables,
       List<SavedLabel> labels) {
-    this(snapshot, taken, definitions, tables, labels, List.of(), Map.of());
+    this(snapshot, taken, definitions, tables, labels, List.of(), List.of(), List.of(), Map.of());
+  }
+
+  /** Returns a manifest of some of the definitions and their rows, without labels or an audit. */
+  Manifest subset(Predicate<Definition> wanted) {
+    List<Definition> kept = definitions.stream().filter(wanted).toList();
+    Set<String> stored =
+        kept.stream()
+            .filter(each -> each.kind.equals("table"))
+            .map(Definition::name)
+            .collect(Collectors.toSet());
+    List<Rows> files = tables.stream().filter(file -> stored.contains(file.table)).toList();
+    return new Manifest(
+        snapshot, taken, kept, files, List.of(), List.of(), dependencies, List.of(), Map.of());
   }
 
   /** This manifest, and then those of its named snapshots. */
@@ -145,12 +182,17 @@ public record Manifest(
     labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
     ArrayNode loads = backup.putArray("loads");
     labels.forEach(each -> each.writeTo(loads.addObject()));
-    ArrayNode records = backup.putArray("audit");
-    audit.forEach(fields -> fields.forEach(records.addArray()::add));
+    putRows(backup.putArray("audit"), audit);
+    putRows(backup.putArray("dependencies"), dependencies);
+    gaps.forEach(backup.putArray("gaps")::add);
     ArrayNode snapshots = backup.putArray("snapshots");
     namedSnapshots.forEach(
         (name, each) -> snapshots.addObject().put("name", name).set("backup", each.toJson()));
     return backup;
+  }
+
+  private static void putRows(ArrayNode array, List<List<String>> rows) {
+    rows.forEach(fields -> fields.forEach(array.addArray()::add));
   }
 
   private static Manifest of(JsonNode backup) {
@@ -176,6 +218,8 @@ public record Manifest(
                     each.path("numbered").asBoolean())),
         list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
         list(backup.path("audit"), row -> list(row, JsonNode::asText)),
+        list(backup.path("dependencies"), row -> list(row, JsonNode::asText)),
+        list(backup.path("gaps"), JsonNode::asText),
         Streams.stream(backup.path("snapshots"))
             .collect(
                 Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))));

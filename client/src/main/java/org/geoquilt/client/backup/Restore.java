@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,8 +24,8 @@ import org.geoquilt.client.load.BulkLoad;
 
 /**
  * Makes a backup's tables and load labels, in one transaction, in a cluster that has none of their
- * names. Users cannot share that transaction, so those that are missing are made first, and so is
- * the audit.
+ * names. Users cannot share that transaction, so those that are missing are made first, and so are
+ * the audit and the reference systems.
  *
  * <p>A manifest is not trusted: the gateway runs nothing from it but the definition that it claims
  * to be.
@@ -71,20 +72,23 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     try (Statement settings = connection.createStatement()) {
       settings.execute(OWN_SETTINGS);
     }
-    Manifest backup = Manifest.verified(directory);
+    Manifest backup = selection.versionIn(Manifest.verified(directory));
     Manifest manifest =
         consistent(
             selection.from(
                 backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
             directory);
+    RestoredBindings bindings = new RestoredBindings(connection, backup);
+    boolean mergesSystems = mergesSystems(backup, manifest);
     Set<String> staging = stagingTables(manifest);
+    Set<String> omitted = mergesSystems ? Sets.union(staging, Set.of(SavedSystems.TABLE)) : staging;
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
             .filter(
                 each ->
                     !SavedRoles.KINDS.contains(each.kind())
                         && !RIGHTS.contains(each.kind())
-                        && !staging.contains(each.name()))
+                        && !omitted.contains(each.name()))
             .toList();
 
     connection.setAutoCommit(false);
@@ -97,21 +101,37 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.setAutoCommit(false);
     List<String> ofRoles = new SavedRoles(connection, manifest.definitions()).restore();
 
+    List<String> ofSystems =
+        mergesSystems ? new SavedSystems(connection, directory, backup).restore() : List.of();
     List<RowFiles> tables =
         filesOf(manifest, directory).stream()
-            .filter(each -> !staging.contains(each.table()))
+            .filter(each -> !omitted.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
     said.addAll(defineRights(manifest, relations));
     said.addAll(brokenViews(relations));
+    said.addAll(bindings.closeMisbound(connection, manifest));
     SavedLabel.restoreAll(connection, manifest.labels());
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     said.addAll(ofRoles);
+    said.addAll(ofSystems);
     said.addAll(DefinitionRunner.messages(connection.getWarnings()));
     connection.commit();
     said.forEach(remarks);
     return manifest;
+  }
+
+  /**
+   * Whether the backup has added reference systems, whose table is not chosen or exists already.
+   */
+  private boolean mergesSystems(Manifest backup, Manifest chosen) throws SQLException {
+    if (!SavedSystems.areAmong(backup.definitions())) {
+      return false;
+    }
+    return present("kind IN ('table', 'view')").contains(SavedSystems.TABLE)
+        ? SavedSystems.areAmong(Manifest.Definition.readAll(connection))
+        : !SavedSystems.areAmong(chosen.definitions());
   }
 
   /**
@@ -267,7 +287,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   private static boolean isUntypedView(Manifest.Definition definition) {
     return definition.types() == null
         && Set.of("table", "view", "broken view").contains(definition.kind())
-        && !definition.sql().startsWith("CREATE TABLE");
+        && !definition.isPlainTable();
   }
 
   /** For the rows of a materialised view, of whose columns only the names are known. */

@@ -24,17 +24,23 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
 
   private static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
 
-  /**
-   * Returns a manifest of just that. It has the sequences that a chosen table owns, and those other
-   * sequences and functions that the chosen relations use and the cluster lacks.
-   */
-  Manifest from(Manifest backup, Set<String> existing, Set<String> existingSchemas) {
+  /** Returns the backup itself, or its named snapshot. */
+  Manifest versionIn(Manifest backup) {
     Manifest whole = snapshot.isEmpty() ? backup : backup.namedSnapshots().get(snapshot.get());
     if (whole == null) {
       throw new IllegalArgumentException(
           "the backup has no snapshot \"%s\"; it has %s"
               .formatted(snapshot.get(), new TreeSet<>(backup.namedSnapshots().keySet())));
-    } else if (tables.isEmpty()) {
+    }
+    return whole;
+  }
+
+  /**
+   * Returns a manifest of just the chosen relations. It has the sequences that they own, and those
+   * other sequences and functions that they use and the cluster lacks.
+   */
+  Manifest from(Manifest whole, Set<String> existing, Set<String> existingSchemas) {
+    if (tables.isEmpty()) {
       return whole;
     }
     Set<String> chosen =
@@ -48,7 +54,8 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
     Predicate<Manifest.Definition> isNeeded =
         each ->
             switch (each.kind()) {
-              case "schema" -> schemas.contains(each.name());
+              case "schema" ->
+                  schemas.contains(each.name()) && !existingSchemas.contains(each.name());
               case "schema rights" ->
                   schemas.contains(each.name())
                       && !each.name().equals("public")
@@ -68,12 +75,7 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
                   relations.contains(each.name());
               default -> false;
             };
-    return new Manifest(
-        whole.snapshot(),
-        whole.taken(),
-        whole.definitions().stream().filter(isNeeded).toList(),
-        whole.tables().stream().filter(file -> chosen.contains(file.table())).toList(),
-        List.of());
+    return whole.subset(isNeeded);
   }
 
   /**
@@ -130,19 +132,21 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
               .collect(Collectors.joining(" "));
       called =
           backup.definitions().stream()
-              .filter(each -> !existing.contains(each.name()) && isCalledIn(sql, each))
+              .filter(each -> !existing.contains(each.name()) && !RELATIONS.contains(each.kind()))
+              .filter(each -> isUsedIn(sql, each))
               .map(Manifest.Definition::name)
               .toList();
     } while (relations.addAll(called));
   }
 
-  private static boolean isCalledIn(String sql, Manifest.Definition definition) {
+  static boolean isUsedIn(String sql, Manifest.Definition definition) {
     String name = ListedName.parse(definition.name()).name().replace("\"", "\"\"");
     String use =
         switch (definition.kind()) {
           case "function" ->
               "(?<!\\w)" + Pattern.quote(name.replaceFirst("\\([^(]*$", "")) + "\"?\\s*\\(";
           case "sequence" -> "val\\s*\\(\\s*'([^']*\\.)?\"?" + Pattern.quote(name) + "\"?'";
+          case "table", "view", "broken view" -> "(?<!\\w)" + Pattern.quote(name) + "(?!\\w)";
           default -> null;
         };
     return use != null && Pattern.compile(use, Pattern.CASE_INSENSITIVE).matcher(sql).find();

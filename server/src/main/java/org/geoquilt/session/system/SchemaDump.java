@@ -57,6 +57,7 @@ public record SchemaDump(
             "definitions",
             "position int4, kind text, name text, sql text, types text",
             this::rows),
+        new SystemView("system", "dependencies", "name text, used text", this::dependencies),
         new SystemView(
             "system",
             "snapshot",
@@ -103,6 +104,23 @@ public record SchemaDump(
               addRights(namespace, all, rows);
             });
     return rows.stream();
+  }
+
+  /** Lists the tables, views and functions that each view, function or policy is bound to. */
+  private Stream<Object[]> dependencies() {
+    Namespace namespace = snapshot.get().namespace();
+    return Streams.stream(usedFirst(namespace))
+        .filter(user -> !(user instanceof Sequence))
+        .flatMap(
+            user ->
+                user.dependencies().stream()
+                    .flatMap(oid -> namespace.relation(oid).stream())
+                    .filter(used -> used instanceof Table || used instanceof UserFunction)
+                    .map(
+                        used ->
+                            row(
+                                dumpedName(user, namespace).listed(),
+                                dumpedName(used, namespace).listed())));
   }
 
   private static void addFunction(UserFunction function, Namespace namespace, List<Object[]> rows) {
