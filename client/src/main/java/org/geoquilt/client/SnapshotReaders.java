@@ -118,6 +118,7 @@ public final class SnapshotReaders implements AutoCloseable {
   private void requireOnePlan(String query, int shards) throws SQLException {
     List<String> plan = null;
     for (Connection reader : readers.subList(0, shards > 1 ? shards : 0)) {
+      execute(reader, "SET LOCAL geoquilt.result_shard = '1/1'");
       List<String> own = TextResults.values(reader, "EXPLAIN " + query);
       if (plan != null && !plan.equals(own)) {
         throw new IllegalStateException(

@@ -107,8 +107,8 @@ final class PreparedCommand {
                     "CAST(%s AS %s)".formatted(value, CatalogType.format(new Column("", type))))
             .collect(Collectors.joining(", "));
     StatementResult result =
-        session.execute(
-            session.interruptibly(() -> Command.parse("SELECT " + casts)).getFirst(), List.of());
+        session.executeUndivided(
+            session.interruptibly(() -> Command.parse("SELECT " + casts)).getFirst());
     try (BatchSource rows = ((StatementResult.Rows) result).source()) {
       Batch row = session.interruptibly(rows::next);
       return IntStream.range(0, types.size())

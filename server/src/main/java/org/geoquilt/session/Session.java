@@ -271,6 +271,20 @@ public final class Session implements Backend.Target, AutoCloseable {
     return runner.execute(command, parameters);
   }
 
+  /** Runs a query for all of its rows, whatever shard of results the client has asked for. */
+  public StatementResult executeUndivided(Command query) {
+    if (settings.get(Setting.RESULT_SHARD).isEmpty()) {
+      return execute(query, List.of());
+    }
+    Runnable restore = settings.savepoint();
+    settings.set(Setting.RESULT_SHARD, "", true);
+    try {
+      return execute(query, List.of());
+    } finally {
+      restore.run();
+    }
+  }
+
   /** The columns of a command that has its parameters' values, and has not been run. */
   public StatementDescription describeRows(Command command, List<Type> parameters) {
     return switch (command.statement()) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class ParallelExportTest {
@@ -168,5 +169,63 @@ class ParallelExportTest {
     assertThatThrownBy(() -> export(readers(), "SELECT 1 / (id - 77) FROM spots"))
         .hasMessageContaining("division by zero");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void argumentsOfAPreparedStatementReachEveryShard() throws Exception {
+    List<String> rows = new ArrayList<>();
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("PREPARE part AS SELECT id FROM spots WHERE id <= $1");
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      for (String shard : List.of("1/2", "2/2")) {
+        reader.run("SET LOCAL geoquilt.result_shard = '" + shard + "'");
+        rows.addAll(reader.run("EXECUTE part(25 + 25)"));
+      }
+    }
+    assertThat(rows).hasSize(50).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(ST_Buffer(z.geom, 3), s.geom)",
+        "SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(z.geom, ST_Translate(s.geom, 1, 1))",
+        "SELECT id, n FROM spots JOIN plain ON n = id",
+        "SELECT id, zone FROM spots JOIN zones ON zone = id",
+        "SELECT id FROM spots WHERE id IN (SELECT n FROM plain)"
+      })
+  void shardsFitTogetherWhateverTheirSessionsHaveSet(String query) throws Exception {
+    List<String> rows = new ArrayList<>();
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      for (int shard : List.of(1, 2)) {
+        reader.run("SET LOCAL geoquilt.result_shard = '" + shard + "/2'");
+        rows.addAll(reader.run(query));
+        reader.run("SET LOCAL geoquilt.gather_rows = 1");
+      }
+    }
+    assertThat(rows.stream().sorted()).isEqualTo(client.run(query).stream().sorted().toList());
+  }
+
+  @Test
+  void whatOneGatewayHasLearntDoesNotStopAnExport() throws Exception {
+    String query =
+        "SELECT kind, count(DISTINCT p.id) FROM many s JOIN plots p ON ST_Intersects(p.geom, s.geom) GROUP BY 1";
+    try (SqlClient analyst = new SqlClient(cluster.connect(1))) {
+      analyst.run(
+          """
+          CREATE TABLE many AS SELECT i % 50 AS kind, ST_Point(i % 997 / 100.0, i % 991 / 100.0) AS geom
+          FROM generate_series(1, 200000) i;
+          CREATE TABLE plots AS SELECT i::bigint AS id, ST_Expand(ST_Point(i % 200 / 20.0, i / 200 / 20.0), 0.025) AS geom
+          FROM generate_series(0, 39999) i;
+          SET geoquilt.gather_rows = 16""");
+      analyst.run("CALL system.rebalance()");
+      List<String> usual = analyst.run("EXPLAIN " + query);
+      for (int runs = 0; usual.equals(analyst.run("EXPLAIN " + query)); runs++) {
+        assertThat(runs).isLessThan(1000);
+        analyst.run(query);
+      }
+    }
+    assertThat(export(readers(), query).stream().flatMap(List::stream)).hasSize(50);
   }
 }

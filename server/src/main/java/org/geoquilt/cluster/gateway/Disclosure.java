@@ -42,7 +42,7 @@ public enum Disclosure {
   }
 
   /** Returns the lines of EXPLAIN that may be shown for a distributed plan. */
-  List<String> explain(Plan plan, Snapshot snapshot) {
+  public List<String> explain(Plan plan, Snapshot snapshot) {
     return switch (this) {
       case NOTHING -> NO_PLAN;
       case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false).lines(plan);

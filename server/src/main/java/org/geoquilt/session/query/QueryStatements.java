@@ -77,7 +77,7 @@ public final class QueryStatements {
       lines =
           new LazySource(() -> lines(driver.analyze(query, shown), explain, context), query::close);
     } else {
-      lines = lines(driver.explain(context.queries().request(plan), shown), explain, context);
+      lines = lines(context.queries().explain(plan, shown), explain, context);
     }
     return new StatementResult.Rows(columns(explain), lines, false, _ -> "EXPLAIN");
   }

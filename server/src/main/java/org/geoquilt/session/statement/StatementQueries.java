@@ -3,8 +3,8 @@ package org.geoquilt.session.statement;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
-import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -13,6 +13,7 @@ import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.ResultShard;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
@@ -238,13 +239,26 @@ public final class StatementQueries {
     return query;
   }
 
+  /**
+   * Returns the lines of EXPLAIN for the plan that {@link #start} would run, or cut a shard from.
+   */
+  public List<String> explain(Plan plan, Disclosure shown) {
+    QueryRequest request = request(plan);
+    return settings.get(Setting.RESULT_SHARD).isEmpty()
+        ? services.driver().explain(request, shown)
+        : shown.explain(planOfAllShards(request), request.snapshot());
+  }
+
+  /** It depends neither on the session's limits, nor on what this gateway has learnt. */
+  private static Plan planOfAllShards(QueryRequest request) {
+    return Optimizer.plan(request.plan(), request.snapshot());
+  }
+
   private Plan sharded(QueryRequest request, ResultShard shard) {
-    // The shard in which a row comes would tell where it lies.
-    return context.rights().conceals()
-        ? shard.undivided(QueryDriver.plan(request))
-        : shard.of(
-            QueryDriver.plan(request),
-            repeatable && Determinism.isRepeatable(request.plan()),
-            request.snapshot().layout());
+    Plan plan = planOfAllShards(request);
+    // The shard in which a concealed row comes would tell where it lies.
+    return context.rights().conceals() || !repeatable
+        ? shard.undivided(plan)
+        : shard.of(plan, Determinism.isRepeatable(request.plan()), request.snapshot().layout());
   }
 }
