@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -186,11 +187,15 @@ final class LoadCommand implements Callable<Integer> {
     BulkLoad.WriterGroup group =
         new BulkLoad.WriterGroup(load.label(), share.machine, share.machines);
     BenchServer server = target.server();
+    List<String> created = new ArrayList<>();
     FileRowSource source =
         new GatewayFailover(
                 number -> server.open(number, APPLICATION), new LoadProgress(System.err::println))
-            .attempt(0, connection -> source(load, report, connection));
+            .attempt(0, connection -> source(load, report, created, connection));
     FileLoad.Outcome outcome = runInBulk(group, source, server);
+    if (outcome instanceof FileLoad.Loaded) {
+      report.created(created);
+    }
     int code = report.of(outcome);
     if (outcome instanceof FileLoad.Loaded) {
       report.setAside(source.rejected(), rejects == null ? null : rejects + ".*");
@@ -198,11 +203,14 @@ final class LoadCommand implements Callable<Integer> {
     return code;
   }
 
-  private FileRowSource source(FileLoad load, LoadReport report, Connection connection)
+  /** The list is given the columns of a table that the load will create. */
+  private FileRowSource source(
+      FileLoad load, LoadReport report, List<String> created, Connection connection)
       throws SQLException {
     try (RowBar progress = new RowBar()) {
       if (share.machines == 1) {
-        report.created(load.createTable(connection, progress));
+        created.clear();
+        created.addAll(load.createTable(connection, progress));
         // Here a change is committed before the rows, so it is made only on request.
         if (reading.addColumns) {
           report.altered(load.alterTable(connection, progress));

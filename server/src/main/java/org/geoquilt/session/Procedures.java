@@ -60,8 +60,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         control.reserve(load.id(), load.expected());
       }
       case "system.append/pairs" -> {
-        transaction.requireUnused("system.append", inBlock);
-        Load load = transaction.load("system.append");
+        Load load = transaction.loadAfterCreations("system.append", inBlock);
         List<Table> tables = arguments.stream().map(text -> table(text, context)).toList();
         for (List<Table> pair : Lists.partition(tables, 2)) {
           context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());

@@ -148,4 +148,42 @@ class LabelledFilesTest {
     }
     assertThat(analyst.run(COUNT)).containsExactly("2");
   }
+
+  @Test
+  void testFailedWritersLeaveNoTableAndCanResume() throws Exception {
+    InputOptions plain = new InputOptions(null, null, null, null);
+    Path may = Files.writeString(directory.resolve("may.csv"), "n<1,lon,lat\n1,1,1\n");
+    Path june = Files.writeString(directory.resolve("june.csv"), "n<1,lon,lat\n2,1,500\n");
+    files = List.of(new InputFile(may, plain), new InputFile(june, plain));
+
+    assertThatThrownBy(() -> load(2)).hasMessageContaining("june.csv");
+    assertThat(analyst.run("SELECT 1 FROM pg_class WHERE relname = 't'")).isEmpty();
+
+    Files.writeString(june, "n<1,lon,lat\n2,1,50\n");
+    assertThat(load(2)).isEqualTo(new FileLoad.Loaded(2, 0, List.of()));
+    assertThat(analyst.run("SELECT n_1 FROM t ORDER BY 1")).containsExactly("1", "2");
+    assertThat(
+            analyst.run(
+                "SELECT relrowsecurity::text, col_description(oid, 1) FROM pg_class WHERE relname = 't'"))
+        .containsExactly("false|Loaded from the field: n<1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO waiting VALUES (2)",
+        "INSERT INTO fresh VALUES (2)",
+        "DROP TABLE waiting"
+      })
+  void testOnlyEmptyTablesAreCreatedBeforeAnAppend(String other) throws Exception {
+
+    analyst.run("CREATE TABLE IF NOT EXISTS waiting AS SELECT 1 AS n");
+    assertThatThrownBy(
+            () ->
+                analyst.run(
+                    "CREATE TABLE fresh (n int); "
+                        + other
+                        + "; CALL system.append('waiting', 'fresh')"))
+        .hasMessageContaining("cannot run inside a transaction block");
+  }
 }

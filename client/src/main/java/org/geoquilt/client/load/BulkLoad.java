@@ -56,7 +56,7 @@ public final class BulkLoad {
   /** Whether the rows may become visible, or be so, whatever this machine does from now on. */
   private boolean mayBePublished;
 
-  /** The source's tables must exist. */
+  /** The source's tables must exist, unless it {@link RowSource#createsTables creates them}. */
   public BulkLoad(
       WriterGroup group, RowSource source, Connections connections, LoadProgress progress) {
     this.group = group;
@@ -151,7 +151,7 @@ public final class BulkLoad {
     try (TileReservation reservation =
         new TileReservation(gateways, before.presentLabel(group.machine))) {
       long rows = reserve(reservation, before);
-      await("to be ready", LoadLabels::isReady);
+      await("to be ready", (now, machine) -> machine == group.machine || now.isReady(machine));
       long id = gateways.attempt(0, this::createStaging);
       mayBeStored = group.machines > 1;
       write(id, rows);
@@ -180,17 +180,23 @@ public final class BulkLoad {
       forecast = source.forecast(unsent.stream().map(this::share).toList(), workers, progress::add);
     }
     progress.begin("placing tiles");
-    reservation.place(forecast.sampleRows());
-    // Publishing no rows shows, before any are sent, that the targets can take them.
-    StagingTables trial = new StagingTables(before.readyLabel(group.machine), staging.targets());
-    gateways.attempt(0, connection -> tryOut(trial, connection));
+    reservation.place(creation(), forecast.sampleRows());
+    if (!source.createsTables()) {
+      // Publishing no rows shows, before any are sent, that the targets can take them.
+      StagingTables trial = new StagingTables(before.readyLabel(group.machine), staging.targets());
+      gateways.attempt(0, connection -> tryOut(trial, connection));
+    }
     return forecast.rows();
+  }
+
+  private List<String> creation() {
+    return source.createsTables() ? staging.creatingTargets() : List.of();
   }
 
   private static Void tryOut(StagingTables trial, Connection connection) throws SQLException {
     trial.create(connection);
     try {
-      trial.publish(connection, "");
+      trial.publish(connection, List.of(), "");
     } finally {
       trial.drop(connection);
     }
@@ -294,9 +300,11 @@ public final class BulkLoad {
           try {
             if (!isPublished(connection)) {
               requireRows(labels.storedRows(id), staging.rows(connection));
-              staging.requireColumnsOfTargets(connection);
+              if (!source.createsTables()) {
+                staging.requireColumnsOfTargets(connection);
+              }
               mayBePublished = true;
-              staging.publish(connection, digestOfPublication(id));
+              staging.publish(connection, creation(), digestOfPublication(id));
             }
           } catch (SQLException e) {
             // An earlier request has arrived late, and taken the staging tables.

@@ -131,9 +131,10 @@ public record FileLoad(
   }
 
   /**
-   * Creates the table, empty, if there is none.
+   * If there is no such table, creates the staging table of a {@link BulkLoad} with its columns.
+   * The table itself is then created by the commit that publishes the rows.
    *
-   * @return its columns if it was created, as in {@link Loaded}
+   * @return the columns of the table that is to be created, as in {@link Loaded}
    */
   public List<String> createTable(Connection connection, RowCounter progress) throws SQLException {
     TargetTable target = new TargetTable(connection, table);
@@ -142,11 +143,19 @@ public record FileLoad(
     }
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
-    SchemaInference inference = infer(filesFor(connection), progress);
-    connection.setAutoCommit(false);
-    List<Column> created = create(target, inference);
-    connection.setAutoCommit(true);
-    return described(created);
+    TargetTable staged = stagingTable(connection);
+    if (staged.columns().isEmpty()) {
+      SchemaInference inference = infer(filesFor(connection), progress);
+      connection.setAutoCommit(false);
+      create(staged, inference);
+      staged.alter(List.of("OWNER TO CURRENT_USER"));
+      connection.setAutoCommit(true);
+    }
+    return described(staged.columns());
+  }
+
+  private TargetTable stagingTable(Connection connection) {
+    return new TargetTable(connection, new StagingTables(label, List.of(table)).of(table));
   }
 
   private static SchemaInference infer(List<InputFile> inputs, RowCounter progress) {
@@ -176,13 +185,17 @@ public record FileLoad(
   public FileRowSource source(Connection connection, int writers, int machines)
       throws SQLException {
     TargetColumns columns = new TargetTable(connection, table).describe();
+    boolean creates = columns.all().isEmpty() && machines == 1;
+    if (creates) {
+      columns = stagingTable(connection).describe();
+    }
     if (columns.all().isEmpty()) {
       throw new IllegalArgumentException(
           "create the table " + table + " first: one machine's files may not show all its types");
     }
     FileLoad ofRole =
         new FileLoad(table, filesFor(connection), srid, replace, makeValid, rejects, label);
-    return new FileRowSource(ofRole, columns, writers, machines);
+    return new FileRowSource(ofRole, columns, creates, writers, machines);
   }
 
   private IllegalArgumentException nothingLeft(long rejected) {

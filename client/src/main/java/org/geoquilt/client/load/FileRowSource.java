@@ -23,12 +23,14 @@ public final class FileRowSource implements RowSource {
   private final FileLoad load;
   private final TargetColumns columns;
   private final ColumnNaming naming;
+  private final boolean creates;
   private final int machines;
   private final List<Share> shares = new ArrayList<>();
   private final AtomicLongArray rejected;
 
   /** The load's table must have these columns. */
-  FileRowSource(FileLoad load, TargetColumns columns, int writers, int machines) {
+  FileRowSource(FileLoad load, TargetColumns columns, boolean creates, int writers, int machines) {
+    this.creates = creates;
     this.load = load;
     this.columns = columns;
     this.machines = machines;
@@ -61,6 +63,11 @@ public final class FileRowSource implements RowSource {
   @Override
   public List<Share> shares() {
     return shares;
+  }
+
+  @Override
+  public boolean createsTables() {
+    return creates;
   }
 
   /** How many rows were set aside by the shares that this process sent. */

@@ -39,6 +39,11 @@ public interface RowSource {
   /** The same, in the same order, whenever the load is resumed. Every machine has every table. */
   List<Share> shares();
 
+  /** Whether the tables are yet to be created, like staging tables that exist already. */
+  default boolean createsTables() {
+    return false;
+  }
+
   /** Looks ahead at some of the shares, closely enough for a cluster of so many workers. */
   Forecast forecast(List<Share> shares, int workers, LongConsumer read)
       throws SQLException, InterruptedException;

@@ -3,10 +3,13 @@ package org.geoquilt.client.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
@@ -81,16 +84,27 @@ record StagingTables(String label, List<String> targets) {
     return rows;
   }
 
-  /** Gives all their rows to the targets and drops them, unless the label has been committed. */
-  void publish(Connection connection, String digest) throws SQLException {
+  /** Returns the statements that create the targets like these tables. */
+  List<String> creatingTargets() {
+    return Lists.transform(
+        targets,
+        target ->
+            "CREATE TABLE IF NOT EXISTS %s (LIKE public.%s INCLUDING ALL)"
+                .formatted(ListedName.parse(target).sql(), of(target)));
+  }
+
+  /**
+   * Gives all their rows to the targets and drops them, unless the label has been committed. The
+   * statements that create targets run in the same transaction.
+   */
+  void publish(Connection connection, List<String> creation, String digest) throws SQLException {
+    List<String> statements = new ArrayList<>(creation);
+    statements.add(
+        targets.stream()
+            .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
+            .collect(joining(", ", "CALL system.append(", ")")));
     try {
-      new Statements(connection)
-          .executeAsLoad(
-              label,
-              digest,
-              targets.stream()
-                  .map(target -> Quoting.literal(of(target)) + ", " + Quoting.literal(target))
-                  .collect(joining(", ", "CALL system.append(", ")")));
+      new Statements(connection).executeAsLoad(label, digest, String.join("; ", statements));
     } catch (SQLException e) {
       if (!CommittedLoad.isCauseOf(e)) {
         throw e;

@@ -29,12 +29,16 @@ final class TileReservation implements AutoCloseable {
         });
   }
 
-  void place(List<RowSource.SampleRows> sampleRows)
+  /** The statements create the tables of the samples, as far as those do not exist. */
+  void place(List<String> creation, List<RowSource.SampleRows> sampleRows)
       throws IOException, SQLException, InterruptedException {
     gateways.attempt(
         0,
         _ -> {
           Statements statements = reopen();
+          for (String statement : creation) {
+            statements.execute(statement);
+          }
           for (RowSource.SampleRows sample : sampleRows) {
             sample.rows().copy(connection, sample.table(), _ -> {});
             statements.execute("CALL system.expect(" + sample.factor() + ")");

@@ -156,10 +156,17 @@ public final class DefinitionEdits {
 
   /**
    * Gives all the rows of one table to another, and drops the first. That is how many writers make
-   * one atomic load. The load may have no other edits than such appends.
+   * one atomic load. The load may have no other edits than such appends and new, empty tables.
    */
   public void append(Table source, Table target) {
     writes.add(new TableAppend(source, target));
+  }
+
+  public boolean onlyCreatesEmptyTables() {
+    return sorters.openTables().isEmpty()
+        && !writes.edits().isEmpty()
+        && writes.edits().stream()
+            .allMatch(edit -> edit.kind() == TableEdit.Kind.CREATE && edit.added().isEmpty());
   }
 
   /** Sets a sequence's position in a way that a rollback undoes, and stores its definition. */

@@ -278,6 +278,14 @@ public final class Transaction implements AutoCloseable {
     requireAlone(command, inBlock);
   }
 
+  /** Returns the load of a command that may follow nothing but the creation of empty tables. */
+  public Load loadAfterCreations(String command, boolean inBlock) {
+    if (inBlock || load == null || !load.ddl().onlyCreatesEmptyTables()) {
+      requireUnused(command, inBlock);
+    }
+    return load(command);
+  }
+
   public void requireAlone(String command, boolean inBlock) {
     if (inBlock || load != null || userChanges != null) {
       throw notAlone(command);
