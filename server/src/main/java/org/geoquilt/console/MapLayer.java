@@ -1,6 +1,7 @@
 package org.geoquilt.console;
 
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
@@ -8,8 +9,12 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.type.GeometryType;
+import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
@@ -79,7 +84,7 @@ record MapLayer(
         tiled < 0
             ? null
             : hidesRows
-                ? anywhere(columns.get(tiled), table.geometry())
+                ? anywhere(table.columns().get(tiled), table.geometry())
                 : place(columns.get(tiled), table.geometry());
     return new MapLayer(
         new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
@@ -92,18 +97,24 @@ record MapLayer(
         place);
   }
 
-  /** The extent of a table with hidden rows is not shown, since one of them may lie on its edge. */
-  private static Place anywhere(RunEvent.Heading column, GeometrySummary summary) {
+  /** The summary covers hidden rows too, so it only stands in for an SRID that is not declared. */
+  private static Place anywhere(Column column, GeometrySummary summary) {
+    TypeModifiers.Shape declared =
+        TypeModifierText.parse(column) instanceof TypeModifiers.Shape shape
+            ? shape
+            : new TypeModifiers.Shape(null, Dimensions.XY, 0);
+    Set<Integer> srids = declared.srid() == 0 ? summary.srids() : Set.of(declared.srid());
     Box world = MapTile.WORLD;
     double[] extent = {world.minX(), world.minY(), world.maxX(), world.maxY()};
-    return summary.srids().size() != 1
+    return srids.size() != 1
         ? null
         : new Place(
-            column,
-            summary.srids().iterator().next(),
+            JsonRows.heading(column),
+            srids.iterator().next(),
             extent,
-            summary.shapes() == 0,
-            summary.area() > 0);
+            declared.kind() == GeometryType.POINT,
+            declared.kind() == GeometryType.POLYGON
+                || declared.kind() == GeometryType.MULTIPOLYGON);
   }
 
   private static Place place(RunEvent.Heading column, GeometrySummary summary) {

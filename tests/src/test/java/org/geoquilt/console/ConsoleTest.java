@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -350,6 +351,27 @@ class ConsoleTest {
           .isEmpty();
     } finally {
       run("DROP TABLE nests");
+    }
+  }
+
+  @Test
+  void testListOfTablesDoesNotTellTheKindsOfHiddenShapes() {
+    run("CREATE USER ida PASSWORD 'i'");
+    run(
+        """
+        CREATE TABLE sites AS SELECT 'wren' AS bird, ST_Point(1, 1, 4326) AS geom; GRANT SELECT ON sites TO ida;
+        ALTER TABLE sites ENABLE ROW LEVEL SECURITY; CREATE POLICY common ON sites USING (bird = 'wren')
+        """);
+    Supplier<List<JsonNode>> places =
+        () ->
+            json(new String(call(basic("ida", "i"), "tables", null).body(), UTF_8))
+                .findValues("place");
+    try {
+      List<JsonNode> before = places.get();
+      run("INSERT INTO sites VALUES ('osprey', ST_Buffer(ST_Point(43, 43, 4326), 1))");
+      assertThat(places.get()).hasSize(1).isEqualTo(before);
+    } finally {
+      run("DROP TABLE sites");
     }
   }
 
