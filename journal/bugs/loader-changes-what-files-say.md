@@ -1,6 +1,6 @@
 # The loader changed what files say in seven ways
 
-**Shown by** the case `loader-changes-what-files-say`: five of its trials now hold.
+**Shown by** the case `loader-changes-what-files-say`: all seven of its trials went wrong.
 
 **Found by** the review of the known faults at 7e613a31.
 
@@ -15,5 +15,4 @@ Without the tab it is still cut, because [a refusal also stopped](plain-folders-
 
 **Cost.** Some new columns are `numeric` or `text` where they were `double precision`.
 
-**Left.** `null-row-is-skipped-in-csv`: a row of NULLs has the same bytes as a spreadsheet's empty row, and those must stay skipped. No fix was built.
-`failed-writers-leave-a-table`: a failed `--writers` load leaves the empty table that it made. The table should be created by the transaction that publishes the rows, which `system.append` does not yet allow.
+Two trials have files of their own: [rows of NULLs](null-row-is-skipped-in-csv.md) and [failed writers](failed-writers-leave-a-table.md).

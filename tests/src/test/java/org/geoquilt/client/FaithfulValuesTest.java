@@ -12,6 +12,7 @@ import org.geoquilt.client.read.TextEncodings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values keep their digits, their letters and their column. */
 class FaithfulValuesTest extends FileCases {
@@ -147,11 +148,39 @@ class FaithfulValuesTest extends FileCases {
         .containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a, b", "a, \"b c\"", "\"a,\", \"?column?\""})
+  void testOwnCsvKeepsItsRowsOfNulls(String names) throws Exception {
+    String rows =
+        "SELECT a, b FROM generate_series(1, 200000) i LEFT JOIN (SELECT 'x' AS a, 1 AS b) v ON i % 50000 > 1";
+    Path file = workspace.export("SELECT * FROM (%s) q (%s)".formatted(rows, names), "a.csv");
+    assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("200000");
+    assertThat(analyst.run("SELECT DISTINCT * FROM t ORDER BY 1")).containsExactly("x|1", "|");
+  }
+
   @Test
-  @KnownBug(name = "null-row-is-skipped-in-csv", failsWith = "[\"1\"]")
   void testOwnCsvKeepsARowOfNulls() throws Exception {
     Path file = workspace.export("VALUES (1, 'a'), (NULL, NULL)", "a.csv");
     assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("2");
+    assertThat(workspace.export("SELECT 1 AS a, NULL AS b", "b.csv")).hasContent("a,b\n1,\n");
+    assertThatThrownBy(() -> workspace.export("SELECT NULL AS \"#\", NULL AS b", "c.csv"))
+        .hasMessageContaining("rename");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,b", "\"a\",\"b\"", "a,\"b, c\"", "a,\"b \"", "\"\",\"b\""})
+  void testEmptyRowsOfASpreadsheetAreSkipped(String header) throws Exception {
+    assertThat(loaded(null, header + "\n1,2\n,\n\n3,4\n,\n", "count(*)")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.parquet", "a.geojson"})
+  void testExportedBoxKeepsItsDigits(String name) throws Exception {
+    String rows =
+        "SELECT 3 - i AS id, ST_MakeBox2D(ST_Point(0, 1e-20), ST_Point(nullif(i, 2) / 3::float8, 1)) AS \"Extent\""
+            + " FROM generate_series(1, 2) i ORDER BY 1 -- A comment ends the query.";
+    assertThat(loaded(null, NO_HINTS, "array_agg(id), max(extent)", workspace.export(rows, name)))
+        .containsExactly("{1,2}|BOX(0 1e-20,0.3333333333333333 1)");
   }
 
   @Test
@@ -162,5 +191,15 @@ class FaithfulValuesTest extends FileCases {
 
   private Path resource(String name) throws Exception {
     return Path.of(Resources.getResource(getClass(), name).toURI());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Rh+, Rh-, RH+, RH-", "Rh-, Rh+, rh-, rh+", "n*, n#, N*, N#"})
+  void testFieldsInAnotherCaseKeepTheirColumns(String a, String b, String laterA, String laterB)
+      throws Exception {
+    workspace.load("t", file("id,%s,%s\n1,10,90\n".formatted(a, b)));
+    workspace.load("t", file("id,%s,%s\n2,90,10\n".formatted(laterB, laterA)));
+    workspace.load("t", file("id,%s\n3,90\n".formatted(laterB)));
+    assertThat(select("*")).containsExactly("1|10|90", "2|10|90", "3||90");
   }
 }

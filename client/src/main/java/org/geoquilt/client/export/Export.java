@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.geoquilt.client.AtomicFile;
+import org.geoquilt.client.NullRowMark;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
@@ -33,11 +34,11 @@ public record Export(String sql, ExportFormat format) {
   /** Writes a file, which is untouched if anything fails, and says how many rows it has. */
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
-    try (AtomicFile unpublished = new AtomicFile(file)) {
-      long rows;
-      try (OutputStream out = open(unpublished)) {
-        rows = write(connection, out, file.toAbsolutePath().getParent(), progress);
-      }
+    try (AtomicFile unpublished = new AtomicFile(file);
+        OutputStream out = open(unpublished);
+        ExportPart part = wholeOutput(out, file.toAbsolutePath().getParent())) {
+      long rows = write(connection, part, progress);
+      markNullRows(part, unpublished);
       unpublished.publish();
       return rows;
     }
@@ -69,7 +70,12 @@ public record Export(String sql, ExportFormat format) {
             sql,
             files.size(),
             (number, reader) -> rows.add(fetch(reader, parts.get(number), progress)));
-        ParallelClients.run(parts.size(), number -> parts.get(number).finish());
+        ParallelClients.run(
+            parts.size(),
+            number -> {
+              parts.get(number).finish();
+              markNullRows(parts.get(number), files.get(number));
+            });
       }
       AtomicFile.publishAll(files);
       return rows.sum();
@@ -95,21 +101,30 @@ public record Export(String sql, ExportFormat format) {
   /** Says how many rows it wrote. */
   public long to(Connection connection, OutputStream out, RowCounter progress)
       throws IOException, SQLException {
-    return write(connection, out, Path.of(System.getProperty("java.io.tmpdir")), progress);
+    try (ExportPart part = wholeOutput(out, Path.of(System.getProperty("java.io.tmpdir")))) {
+      return write(connection, part, progress);
+    }
   }
 
-  private long write(
-      Connection connection, OutputStream out, Path spoolDirectory, RowCounter progress)
+  private ExportPart wholeOutput(OutputStream out, Path spoolDirectory) {
+    return new ExportPart(format, out, spoolDirectory, new ConcurrentHashMap<>());
+  }
+
+  private static void markNullRows(ExportPart finished, AtomicFile file) throws IOException {
+    if (finished.needsNullRowMark()) {
+      NullRowMark.addTo(file.path());
+    }
+  }
+
+  private long write(Connection connection, ExportPart part, RowCounter progress)
       throws IOException, SQLException {
     // The driver fetches rows a few at a time only inside a transaction.
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
-    try (ExportPart part = new ExportPart(format, out, spoolDirectory, new ConcurrentHashMap<>())) {
-      long rows = fetch(connection, part, progress);
-      part.finish();
-      return rows;
-    }
+    long rows = fetch(connection, part, progress);
+    part.finish();
+    return rows;
   }
 
   private long fetch(Connection connection, ExportPart part, RowCounter progress)
@@ -117,7 +132,7 @@ public record Export(String sql, ExportFormat format) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(FETCHED_ROWS);
-      try (ResultSet result = statement.executeQuery(sql)) {
+      try (ResultSet result = ConvertedQuery.run(statement, sql, format)) {
         return part.fetch(result, progress);
       }
     }

@@ -37,6 +37,7 @@ final class ExportPart implements Closeable {
   private final List<Integer> measured = new ArrayList<>();
 
   private ResultSpool spool;
+  private boolean hasBlankRow;
 
   /** All parts of one export share the ranges, by column, so that their files have one schema. */
   ExportPart(
@@ -61,6 +62,8 @@ final class ExportPart implements Closeable {
       while (texts.size() < columns.size()) {
         texts.add(result.getString(texts.size() + 1));
       }
+      hasBlankRow |=
+          texts.stream().allMatch(text -> text == null || (text.isBlank() && !text.isEmpty()));
       if (writer != null) {
         writer.row(values(texts));
       } else {
@@ -83,6 +86,11 @@ final class ExportPart implements Closeable {
       writer.finish();
     }
     out.flush();
+  }
+
+  /** Whether a load would take some row for an empty one, unless it has a {@link NullRowMark}. */
+  boolean needsNullRowMark() {
+    return format == ExportFormat.CSV && hasBlankRow && columns.size() > 1;
   }
 
   private RowWriter open() throws IOException {

@@ -35,7 +35,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.locationtech.jts.geom.Geometry;
 
-/** Text under a header. An empty field is NULL, and a row without any value is skipped. */
+/** Text under a header. An empty field is NULL, and a row without any value is usually skipped. */
 final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
@@ -104,7 +104,9 @@ final class CsvInput {
       while (records.hasNext()) {
         CsvRecord record = records.next();
         // Under a header of one name, a blank line is a NULL.
-        if (names.size() == 1 || !isBlank(record)) {
+        if (names.size() == 1
+            || (layout.keepsEmptyRows() && record.getFieldCount() == names.size())
+            || !isBlank(record)) {
           InputRow row = row(record, linesBefore);
           if (!records.hasNext() && !endsLine.getAsBoolean()) {
             row = withoutLineEnd(row, fields(record), names.size(), shape);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.geoquilt.client.NullRowMark;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -21,6 +22,7 @@ import org.geoquilt.data.type.Type;
  *     missing value too; for any other, as for COPY, a quoted empty field is an empty text
  * @param quotesCommas whether the file's start has a quoted number with a comma. Only then is a
  *     file with commas between its fields searched for decimal commas before 1.234 is read
+ * @param keepsEmptyRows whether the header has the {@link NullRowMark}
  */
 public record CsvLayout(
     char separator,
@@ -28,7 +30,8 @@ public record CsvLayout(
     int headerLine,
     boolean hasTitle,
     boolean quotesAll,
-    boolean quotesCommas) {
+    boolean quotesCommas,
+    boolean keepsEmptyRows) {
   private static final int MAX_TITLE_LINES = 50;
   private static final int SAMPLED_ROWS = 20;
   private static final Pattern LINE_END =
@@ -90,7 +93,8 @@ public record CsvLayout(
           line,
           hasTitle,
           quotesAll,
-          QUOTED_COMMA.matcher(text).find());
+          QUOTED_COMMA.matcher(text).find(),
+          !quotesAll && NullRowMark.isIn(text));
     }
   }
 
