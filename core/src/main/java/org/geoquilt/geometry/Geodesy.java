@@ -79,15 +79,26 @@ public final class Geodesy {
         requireArcs(part);
       }
       for (int ring = 0; ring < rings.size(); ring++) {
-        PolygonArea polygon = new PolygonArea(earth, false);
-        CoordinateSequence vertices = rings.get(ring);
-        for (int i = 0; i < vertices.size() - 1; i++) {
-          polygon.AddPoint(vertices.getY(i), vertices.getX(i));
-        }
-        area += (ring == 0 ? 1 : -1) * Math.abs(polygon.Compute(false, true).area);
+        area += (ring == 0 ? 1 : -1) * Math.abs(signedArea(rings.get(ring), earth));
       }
     }
     return area;
+  }
+
+  /** Whether the smaller side of some polygon's outer ring lies to its right. */
+  public static boolean hasClockwiseShell(Geometry geometry) {
+    return simpleParts(geometry).stream()
+        .filter(part -> part instanceof Polygon && !part.isEmpty())
+        // The sign of less than a square metre may be that of a rounding error.
+        .anyMatch(part -> signedArea(paths(part).getFirst(), Geodesic.WGS84) < -1);
+  }
+
+  private static double signedArea(CoordinateSequence ring, Geodesic earth) {
+    PolygonArea polygon = new PolygonArea(earth, false);
+    for (int i = 0; i < ring.size() - 1; i++) {
+      polygon.AddPoint(ring.getY(i), ring.getX(i));
+    }
+    return polygon.Compute(false, true).area;
   }
 
   /** The metres of all lines and rings. Where they have Z, it is a height in metres and counts. */

@@ -196,4 +196,41 @@ class DeclaredPlacesTest extends FileCases {
   private static String countOf(String place) {
     return "count(*) FILTER (WHERE " + PLACE + " = '" + place + "')";
   }
+
+  @Test
+  void testFolderThatNamesASystemIsObeyed() throws Exception {
+    Path degrees = file("in/epsg=4301/a.csv", "lon,lat\n139.7,35.6\n");
+    assertThat(loaded(null, NO_HINTS, PLACE, degrees)).containsExactly(SHIFTED);
+    for (String text : List.of("x,y\n111319.49,0\n", "lon,lat\n1,0\n")) {
+      Path metres = file("in/srid=3857/a.csv", text);
+      assertThat(loaded(null, NO_HINTS, PLACE, metres)).containsExactly("POINT(1 0)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EPSG:4301 - Tokyo", "EPSG:4301 (Tokyo)", "Tokyo [EPSG:4301]"})
+  void testCodeMayStandBesideItsName(String system) throws Exception {
+    assertThat(loaded(null, "lon,lat,crs\n139.7,35.6," + system + "\n", PLACE))
+        .containsExactly(SHIFTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "a.geojson"})
+  void testAddedSystemIsExportedAsDegrees(String name) throws Exception {
+    analyst.run(
+        """
+        DELETE FROM spatial_ref_sys WHERE srid = 900914;
+        INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900914, '+proj=laea +lat_0=50 +lon_0=11 +datum=WGS84')""");
+    Path file = workspace.export("SELECT ST_Point(0, 0, 900914) AS geom", name);
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly("POINT(11 50)");
+  }
+
+  /** Both rows have the same small ring. The second runs clockwise, and so means all the rest. */
+  @Test
+  void testLargerSideOfARingIsNotStoredAsTheSmaller() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "oriented.parquet").toURI());
+    assertRefused(null, workspace.request("t", file), "row 2", "more than half");
+    workspace.run(withRejects(file));
+    assertThat(select("id")).containsExactly("1");
+  }
 }

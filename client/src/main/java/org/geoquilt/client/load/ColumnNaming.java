@@ -2,6 +2,7 @@ package org.geoquilt.client.load;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -148,6 +150,10 @@ final class ColumnNaming {
     }
 
     private String choose(String field) {
+      Optional<String> known = madeForOtherCaseOf(field);
+      if (known.isPresent()) {
+        return known.get();
+      }
       String usual = usual(field);
       String name = usual;
       for (int number = 2; !isFree(name, field); number++) {
@@ -158,6 +164,14 @@ final class ColumnNaming {
         fields.putIfAbsent(name, field);
       }
       return name;
+    }
+
+    /** Returns the column of the one known field that differs from this only in letter case. */
+    private Optional<String> madeForOtherCaseOf(String field) {
+      Set<String> columns = Maps.filterValues(fields, field::equalsIgnoreCase).keySet();
+      return columns.stream()
+          .filter(column -> columns.size() == 1 && !owners.containsKey(column))
+          .findAny();
     }
 
     /** A field that leaves out the symbols altogether, such as "area ha", contradicts nothing. */

@@ -64,8 +64,15 @@ public final class InputFile {
         || (GeometryNames.isLatitude(y) && !InputOptions.isInDegrees(system));
   }
 
+  /** Whether the geometry is made from columns of which the file itself declares no system. */
+  private boolean isTableOfValues(InputOptions given) {
+    return new InputFile(source, given, false)
+        .firstHeading().geometryFields().stream().anyMatch(field -> !field.type().isSpatial());
+  }
+
   /**
-   * Adds the system that a .prj beside text, or a Darwin Core descriptor, gives to all the rows.
+   * Adds the system that a .prj beside text, a folder or a Darwin Core descriptor gives to all the
+   * rows.
    */
   private InputOptions withDeclaredSystem(InputOptions given) {
     if (given.srid() != null || given.noGeometry()) {
@@ -76,11 +83,13 @@ public final class InputFile {
         int system = given.sridOfDefinition(source.sidecarText("prj"));
         return describesOtherColumns(system, given) ? given : given.declaring(system);
       }
-      Map<String, String> constants =
-          source.description().map(DarwinCoreTable::constants).orElse(Map.of());
+      Map<String, String> constants = partitionKeys(given);
       return SystemColumn.among(List.copyOf(constants.keySet()))
+          .filter(_ -> isTableOfValues(given))
           .map(column -> column.sridOf(constants.get(column.name())).orElse(Geometries.WGS_84))
-          .filter(InputOptions::isInDegrees)
+          // Darwin Core's coordinates are always degrees.
+          .filter(system -> source.description().isEmpty() || InputOptions.isInDegrees(system))
+          .filter(system -> !describesOtherColumns(system, given))
           .map(given::declaring)
           .orElse(given);
     } catch (IOException | IllegalArgumentException | SqlException e) {
@@ -127,8 +136,12 @@ public final class InputFile {
    * null.
    */
   public Map<String, String> partitionKeys() {
+    return partitionKeys(hints);
+  }
+
+  private Map<String, String> partitionKeys(InputOptions given) {
     Map<String, String> keys =
-        new LinkedHashMap<>(hints.noPartitionKeys() ? Map.of() : Partitions.keysOf(name()));
+        new LinkedHashMap<>(given.noPartitionKeys() ? Map.of() : Partitions.keysOf(name()));
     source.description().ifPresent(table -> keys.putAll(table.constants()));
     return keys;
   }

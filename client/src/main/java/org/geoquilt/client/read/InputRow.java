@@ -26,6 +26,16 @@ public record InputRow(
     this(place, values, shape, original, -1);
   }
 
+  /** Returns this row with a check that throws SqlException if it is bad. */
+  InputRow checkedBy(Runnable check) {
+    Supplier<Geometry> checked =
+        () -> {
+          check.run();
+          return shape.get();
+        };
+    return new InputRow(place, values, checked, original, doubtful);
+  }
+
   InputRow perhapsCutIn(int value) {
     return new InputRow(place, values, shape, original, value);
   }

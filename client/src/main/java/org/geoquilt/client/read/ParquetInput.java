@@ -18,6 +18,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.geometry.Geodesy;
 
 /**
  * Parquet. A column is spatial if GeoParquet's or GeoArrow's metadata or its own type says so. Only
@@ -105,9 +106,33 @@ final class ParquetInput {
     }
     shape = shape.orByContent(List.copyOf(first));
     visitor.heading(shape.heading(columns, null));
+    int[] oriented =
+        IntStream.range(0, fields.size())
+            .filter(at -> columns.get(at).type() == Type.GEOGRAPHY)
+            .filter(
+                at ->
+                    description(names.get(at))
+                        .path("orientation")
+                        .asText()
+                        .equals("counterclockwise"))
+            .toArray();
     for (long count = 1; !first.isEmpty() || file.hasNext(); count++) {
       List<String> values = first.isEmpty() ? file.next(this::values) : first.remove();
-      visitor.row(shape.row("row " + count, values, values::toString));
+      InputRow row = shape.row("row " + count, values, values::toString);
+      visitor.row(
+          oriented.length == 0 ? row : row.checkedBy(() -> requireSmallerSides(values, oriented)));
+    }
+  }
+
+  /** A geography is the smaller side of its ring, whereas an oriented file means the left side. */
+  private static void requireSmallerSides(List<String> values, int[] oriented) {
+    for (int at : oriented) {
+      if (values.get(at) != null
+          && Geodesy.hasClockwiseShell(ShapeColumns.parse(values.get(at), 0))) {
+        throw InputRow.bad(
+            "by the file's orientation, a polygon covers more than half of the globe, which a geography cannot;"
+                + " cut it up, or reverse its ring if the smaller side is meant");
+      }
     }
   }
 

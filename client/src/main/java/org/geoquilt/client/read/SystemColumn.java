@@ -21,9 +21,10 @@ record SystemColumn(String name, int position, boolean isCertain) {
   private static final Pattern CERTAIN =
       Pattern.compile("(?i)\\s*(geodetic[ _]?datum|epsg([ _]?code)?|srid)\\s*");
   private static final Pattern POSSIBLE = Pattern.compile("(?i)\\s*[cs]rs\\s*");
-  private static final Pattern CODE =
+  private static final Pattern CODE = Pattern.compile("(\\d{4,6})(?:\\.0)?");
+  private static final Pattern CODE_IN_TEXT =
       Pattern.compile(
-          "(?i)(?:(?:.*\\W)?(?:EPSG|ESRI)(?:[:/][\\d.]*[:/]|\\W*))?(\\d{4,6})(?:\\.0|\\))?");
+          "(?i)\\b(?:EPSG|ESRI)(?:[:/][\\d.]*[:/]|\\W*)(\\d{4,6})\\b(?!.*\\b(?:EPSG|ESRI))");
 
   /** Darwin Core asks for one of these where the datum is not known. */
   private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
@@ -61,7 +62,7 @@ record SystemColumn(String name, int position, boolean isCertain) {
   OptionalInt named(String value) {
     String text = Strings.nullToEmpty(value).strip();
     Matcher code = CODE.matcher(text);
-    if (code.matches()) {
+    if (code.matches() || code.usePattern(CODE_IN_TEXT).find(0)) {
       return OptionalInt.of(Integer.parseInt(code.group(1)));
     }
     return isCertain || PlainText.endsInDigit(text)
