@@ -15,8 +15,14 @@ final class LoadRefusal {
    *
    * @param failures those of the tile's replicas
    * @param reached whether any replica has answered as up to date
+   * @param behind the replicas that have answered, but lack committed rows
    */
-  static SqlException of(Tile tile, List<SqlException> failures, boolean reached, Snapshot latest) {
+  static SqlException of(
+      Tile tile,
+      List<SqlException> failures,
+      boolean reached,
+      List<String> behind,
+      Snapshot latest) {
     for (SqlException failure : failures) {
       if (failure.state() == SqlState.DISK_FULL) {
         return failure;
@@ -29,7 +35,10 @@ final class LoadRefusal {
             + (reached
                 ? " could not be stored on two replicas"
                 : " has no reachable replica that is up to date")
-            + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")"),
+            + (failures.isEmpty() ? "" : " (" + failures.getFirst().getMessage() + ")")
+            + (reached && !behind.isEmpty()
+                ? "; earlier loads have yet to reach " + String.join(", ", behind)
+                : ""),
         "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
         null);
   }

@@ -25,10 +25,11 @@ import org.geoquilt.tiling.Tile;
 /**
  * Quorum writes: gets a load's parts onto the replicas of their tiles. Each round compares what the
  * workers have synced with the layout as it now is, and sends the difference, so a restart, a lost
- * message and a moved tile all need the same remedy. A load is refused while any tile, touched or
- * not, has no reachable replica that is up to date. So {@link Witnesses} are probed as well, and
- * the other workers only if those prove too little. A receipt from an earlier call counts only if
- * its worker answers again, since a transaction may stay open while disks are lost.
+ * message and a moved tile all need the same remedy. A replica counts only if it has the committed
+ * rows of its tile too, so each worker that gets rows is probed. A load is refused while any tile,
+ * touched or not, has no reachable replica that is up to date. So {@link Witnesses} are probed as
+ * well, and the other workers only if those prove too little. A receipt from an earlier call counts
+ * only if its worker answers again, since a transaction may stay open while disks are lost.
  */
 final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
@@ -74,24 +75,20 @@ final class QuorumWriter {
 
   /**
    * For a load that hands over committed parts, and sends nothing. It fails as {@link #replicate}
-   * does, unless every tile can be reached and a quorum still holds these tables.
+   * does, unless every tile can be reached and a quorum is up to date where these tables have rows.
    */
   void requireStored(Set<Long> tables, Runnable checkpoint) {
-    Function<Snapshot, List<ChangeLog>> handed =
-        snapshot ->
-            tables.stream()
-                .flatMap(id -> snapshot.table(id).stream())
-                .map(table -> table.log().abridged())
-                .toList();
+
     Function<Snapshot, List<ChangeLog>> all =
         snapshot -> snapshot.logs().stream().map(ChangeLog::abridged).toList();
     KeyRanges keys =
-        handed.apply(catalog.latest()).stream()
-            .map(ChangeLog::footprint)
+        tables.stream()
+            .flatMap(id -> catalog.latest().table(id).stream())
+            .map(table -> table.log().footprint())
             .reduce(KeyRanges.NONE, KeyRanges::union);
     if (!keys.isEmpty()) {
       await(List.of(), Proof.EVERY_TILE, false, catalog::latest, all, checkpoint);
-      await(List.of(), new Proof(keys, tally.quorum()), false, catalog::latest, handed, checkpoint);
+      await(List.of(), new Proof(keys, tally.quorum()), false, catalog::latest, all, checkpoint);
     }
   }
 
@@ -180,10 +177,14 @@ final class QuorumWriter {
         worker -> {
           KeyRanges keys = tally.layout().rangesByWorker().get(worker);
           ReplicaState replica = tally.stateOf(worker);
-          if ((probed.contains(worker)
+          boolean isAsked =
+              probed.contains(worker)
                   || replica.failure() != null
-                  || replica.hasUnconfirmedReceipts())
-              && replica.beginProbe(transport.nanoTime(), probeAgain)) {
+                  || replica.hasUnconfirmedReceipts()
+                  || staged.stream().anyMatch(each -> !replica.share(each.part(), keys).isEmpty());
+          // A replica that is behind is asked until a repair has brought it up to date.
+          boolean again = probeAgain || !WriteQuorum.covers(replica.current(), keys);
+          if (isAsked && replica.beginProbe(transport.nanoTime(), again)) {
             transport.start(new ReplicaRequest.Probe(worker, committed));
           }
           for (StagedPart each : staged) {

@@ -194,6 +194,7 @@ final class ReplicaState {
     if (done.incarnation() != incarnation) {
       incarnation = done.incarnation();
       synced.clear();
+      current = KeyRanges.NONE;
       failedShipments = 0;
     }
     switch (done.request()) {

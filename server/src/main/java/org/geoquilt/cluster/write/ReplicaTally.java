@@ -131,8 +131,9 @@ final class ReplicaTally {
     return stateOf(worker).answers() && !isSick(worker) ? synced(worker, staged) : KeyRanges.NONE;
   }
 
+  /** Finds a tile in which too few replicas have both the load and all the committed rows. */
   Optional<Tile> unsaved(List<StagedPart> staged) {
-    return shortfall(staged, this::confirmed);
+    return shortfall(staged, this::confirmed, worker -> stateOf(worker).current());
   }
 
   /** A tile that would lack a quorum even if every worker that has not failed came through. */
@@ -144,7 +145,8 @@ final class ReplicaTally {
                     && !isSick(worker)
                     && stateOf(worker).lostSpool(each).isEmpty()
                 ? KeyRanges.ALL
-                : confirmed(worker, each));
+                : confirmed(worker, each),
+        _ -> KeyRanges.ALL);
   }
 
   int quorum() {
@@ -156,7 +158,9 @@ final class ReplicaTally {
    * Finds a tile that lacks a quorum. A replica counts only if it has every part of the load there.
    */
   private Optional<Tile> shortfall(
-      List<StagedPart> staged, BiFunction<String, StagedPart, KeyRanges> has) {
+      List<StagedPart> staged,
+      BiFunction<String, StagedPart, KeyRanges> has,
+      Function<String, KeyRanges> current) {
     KeyRanges touched =
         staged.stream()
             .map(each -> each.part().footprint())
@@ -167,24 +171,27 @@ final class ReplicaTally {
                 .map(each -> each.part().footprint().minus(has.apply(worker, each)))
                 .reduce(touched, KeyRanges::minus);
     Map<String, KeyRanges> known = new HashMap<>();
-    return WriteQuorum.shortfall(
-        layout, setsAt(touched), quorum(), worker -> known.computeIfAbsent(worker, withAllParts));
+    Function<String, KeyRanges> complete = worker -> known.computeIfAbsent(worker, withAllParts);
+    return WriteQuorum.shortfall(layout, setsAt(touched), quorum(), complete)
+        .or(() -> WriteQuorum.wholeShortfall(layout, setsAt(touched), quorum(), complete, current));
   }
 
   /**
    * A tile for which too few replicas have answered as up to date, or, if hopeful, are likely to.
    */
   Optional<Tile> unreached(Proof proof, boolean hopeful) {
-    return WriteQuorum.shortfall(
-        layout,
-        setsAt(proof.keys()),
-        proof.replicas(),
-        worker -> {
-          if (proof.replicas() > 1 && isSick(worker)) {
-            return KeyRanges.NONE;
-          }
-          return hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current();
-        });
+    List<ReplicaSet> sets = setsAt(proof.keys());
+    Function<String, KeyRanges> current =
+        worker ->
+            hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current();
+    return proof.replicas() == 1
+        ? WriteQuorum.shortfall(layout, sets, 1, current)
+        : WriteQuorum.wholeShortfall(
+            layout,
+            sets,
+            proof.replicas(),
+            worker -> isSick(worker) ? KeyRanges.NONE : KeyRanges.ALL,
+            current);
   }
 
   /**
@@ -228,7 +235,11 @@ final class ReplicaTally {
             .filter(Objects::nonNull)
             .toList();
     boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
-    return LoadRefusal.of(tile, failures, reached, latest);
+    List<String> behind =
+        tile.replicas().stream()
+            .filter(each -> stateOf(each).answers() && !isCurrent(each, tile))
+            .toList();
+    return LoadRefusal.of(tile, failures, reached, behind, latest);
   }
 
   private boolean isCurrent(String worker, Tile tile) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +51,51 @@ final class WriteQuorum {
         .findFirst();
   }
 
+  /**
+   * Finds a tile at the sets' keys with fewer than {@code needed} whole replicas. Such a replica
+   * has its share of those keys, and the committed rows of all the tile. The new replicas of a tile
+   * that is changing hands do not count, since its cutover may yet be given up.
+   */
+  static Optional<Tile> wholeShortfall(
+      Layout layout,
+      List<ReplicaSet> sets,
+      int needed,
+      Function<String, KeyRanges> has,
+      Function<String, KeyRanges> current) {
+    Map<String, Boolean> upToDate = new HashMap<>();
+    Predicate<String> isUpToDate =
+        worker ->
+            upToDate.computeIfAbsent(
+                worker, _ -> covers(current.apply(worker), layout.rangesByWorker().get(worker)));
+    for (ReplicaSet set : sets) {
+      if (countOwners(
+              set.replicas(), isUpToDate.and(worker -> covers(has.apply(worker), set.keys())))
+          >= needed) {
+        continue;
+      }
+      Map<String, KeyRanges> lacking =
+          Maps.toMap(
+              set.replicas(),
+              worker ->
+                  set.keys()
+                      .minus(has.apply(worker))
+                      .union(KeyRanges.ALL.minus(current.apply(worker))));
+      for (Tile tile : layout.touching(set.keys())) {
+        if (countOwners(tile.replicas(), worker -> !lacking.get(worker).intersects(tile.cell()))
+            < needed) {
+          return Optional.of(tile);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static long countOwners(List<String> replicas, Predicate<String> counts) {
+    return replicas.stream().limit(Placement.REPLICAS).filter(counts).count();
+  }
+
   /** A mirror mostly has exactly the keys of its set, which is much quicker to see. */
-  private static boolean covers(KeyRanges held, KeyRanges keys) {
+  static boolean covers(KeyRanges held, KeyRanges keys) {
     return held.equals(keys) || held.contains(keys);
   }
 

@@ -104,7 +104,8 @@ final class Client implements LoadPreparation {
               read(snapshot).stream().map(SimulatedRow::value).collect(Collectors.toSet());
           try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {
             writes.truncate(snapshot.table(TABLE).orElseThrow().id());
-            load = referee.attempted(new Referee.Intent(label, Set.of(), removed));
+            load =
+                referee.attempted(new Referee.Intent(label, snapshot.version(), Set.of(), removed));
             world.time().sleep(world.random().nextLong(world.random().nextBoolean() ? 1 : 4000));
             referee.acknowledged(label, load, writes.commit(request(label), LoadQueries.NONE));
             referee.count("truncations without a load");
@@ -159,7 +160,10 @@ final class Client implements LoadPreparation {
       List<SimulatedRow> deleted = kind == 3 ? List.of() : removed;
       Referee.Intent intent =
           new Referee.Intent(
-              label, values, removed.stream().map(SimulatedRow::value).collect(Collectors.toSet()));
+              label,
+              snapshot.version(),
+              values,
+              removed.stream().map(SimulatedRow::value).collect(Collectors.toSet()));
       load = referee.attempted(intent);
       if (inParallel) {
         new SimulatedStatement(world, writes, table).run(values, Client::keyOf, deleted);

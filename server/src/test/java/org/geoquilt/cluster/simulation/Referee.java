@@ -2,11 +2,13 @@ package org.geoquilt.cluster.simulation;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -31,7 +33,7 @@ import org.geoquilt.tiling.Tile;
  */
 final class Referee {
   /** What one attempt at a load asks for. Those of one label add the same values. */
-  record Intent(String label, Set<Long> added, Set<Long> removed) {}
+  record Intent(String label, long snapshot, Set<Long> added, Set<Long> removed) {}
 
   private final Catalog catalog;
   private final Map<String, SimulatedWorker> workers;
@@ -127,6 +129,13 @@ final class Referee {
             .filter(each -> each.version() == head.version())
             .distinct()
             .toList();
+    long seen =
+        loads.stream()
+            .map(load -> undecided.get(attemptOf(load)))
+            .filter(Objects::nonNull)
+            .mapToLong(Intent::snapshot)
+            .min()
+            .orElse(0);
     loads.forEach(this::committed);
     ChangeLog log = logOf(head);
     log.changes()
@@ -140,6 +149,7 @@ final class Referee {
     }
     checkQuorums(before);
     checkWholeCopies(before);
+    checkNoGapCounted(before, seen);
     checkNothingIsLost();
   }
 
@@ -178,18 +188,33 @@ final class Referee {
     List<PartRef> added =
         List.copyOf(Maps.filterValues(parts, version -> version > before.version()).keySet());
     for (Tile tile : added.isEmpty() ? List.<Tile>of() : head.layout().tiles()) {
-      long whole =
-          owners(tile).stream()
-              .filter(
-                  worker ->
-                      added.stream()
-                          .allMatch(
-                              part ->
-                                  copies(part, tile, List.of(worker), SimulatedWorker::promised)
-                                      == 1))
-              .count();
-      require(whole >= 2, "fewer than two replicas of a tile have all of a load");
+      require(
+          wholeCopies(added, tile) >= 2, "fewer than two replicas of a tile have all of a load");
     }
+  }
+
+  /** In each tile that a new change touches, two replicas have it and all that its loads saw. */
+  private void checkNoGapCounted(Snapshot before, long seen) {
+    KeyRanges touched =
+        Maps.filterValues(parts, version -> version > before.version()).keySet().stream()
+            .map(PartRef::footprint)
+            .reduce(KeyRanges.NONE, KeyRanges::union);
+    Set<PartRef> needed =
+        Maps.filterValues(parts, version -> version <= seen || version > before.version()).keySet();
+    for (Tile tile : head.layout().touching(touched)) {
+      require(wholeCopies(needed, tile) >= 2, "a replica with a gap was counted for a load");
+    }
+  }
+
+  private long wholeCopies(Collection<PartRef> all, Tile tile) {
+    return owners(tile).stream()
+        .filter(
+            worker ->
+                all.stream()
+                    .allMatch(
+                        part ->
+                            copies(part, tile, List.of(worker), SimulatedWorker::promised) == 1))
+        .count();
   }
 
   private static List<String> owners(Tile tile) {

@@ -86,12 +86,50 @@ class ReplicaTallyTest {
     assertThat(tally.stateOf("a").beginShipment(2, KeyRanges.ALL)).isTrue();
   }
 
+  @Test
+  void testReplicaWithAGapDoesNotCount() {
+    sync("a", second);
+    sync("c", second);
+    // The gap lies in the tile, but not at the keys of this load.
+    probe("c", second.part().footprint());
+
+    assertThat(tally.unsaved(List.of(second))).isPresent();
+    assertThat(tally.holders(List.of(second), LAYOUT)).isEmpty();
+    assertThat(tally.unreached(new ReplicaTally.Proof(second.part().footprint(), 2), false))
+        .isPresent();
+    assertThat(tally.unsavable(List.of(second))).isEmpty();
+
+    probe("c", KeyRanges.ALL);
+
+    assertThat(tally.unsaved(List.of(second))).isEmpty();
+  }
+
+  @Test
+  void testNewReplicaOfASharedTileNeedsOnlyTheLoad() {
+    catalog.members().join(new Registration("d", Member.Role.WORKER, "d", "d", 1));
+    tally.look(new Layout(List.of(new Tile(Cell.ROOT, 1, List.of("a", "b", "c", "d")))));
+    List.of("a", "b", "d").forEach(worker -> sync(worker, first));
+    probe("d", KeyRanges.NONE);
+
+    assertThat(tally.unsaved(List.of(first))).isEmpty();
+
+    probe("d", KeyRanges.ALL);
+    probe("b", KeyRanges.NONE);
+
+    assertThat(tally.unsaved(List.of(first))).isPresent();
+  }
+
+  private void probe(String worker, KeyRanges held) {
+    absorb(new ReplicaRequest.Done(new ReplicaRequest.Probe(worker, List.of()), 1, held));
+  }
+
   private static StagedPart part(long id, KeyRanges footprint) {
     return new StagedPart.Stored(new Part(id, false, 1, footprint, GeometrySummary.NONE));
   }
 
   private void sync(String worker, StagedPart staged) {
     absorb(new ReplicaRequest.Done(shipment(worker, staged), 1, staged.part().footprint()));
+    probe(worker, KeyRanges.ALL);
   }
 
   private void refuse(String worker, StagedPart staged) {
