@@ -29,7 +29,7 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 | The same, after a crash | `SegmentStore.<init>`, `LayerStore.<init>`, `UnlistedSegments.setAside` | The table's manifest was read and does not list it. Otherwise the file first gets a synced link in `abandoned/`. |
 | Those links | `UnlistedSegments.retry` | Every manifest that waited beside them has been read and taken back. |
 | Changes that a forced recovery gave up | `LayerStore.rewind`, `LayerStore.forgetUnsynced` | The catalog records the fork. The old manifest and its sound files stay in `abandoned/`. |
-| A segment that another replaces | `SegmentStore.publish`, `Salvage.replace` | A synced and checked segment of the same part covers its keys. |
+| A segment that another replaces | `SegmentStore.publish`, `SegmentStore.replace`, `Salvage.replace` | A synced and checked segment of the same part covers its keys. |
 | A corrupt file | `Salvage.delete`, `SegmentDirectory.deleteQuarantined` | Its part goes for one of these reasons, or all replicas of its keys have reported that they are whole. |
 | A segment in memory that fails a check | `SegmentStore.quarantine` | This is still an inference: its record in the log is released, and the rows are left to the other replicas. It takes damage to the heap. |
 | A file of the log | `CountedFile.release` | Each record was released, or is synced in a later file, and each damaged one is stored elsewhere. |

@@ -34,6 +34,18 @@ public final class BlockOutput {
     return new BlockOutput(out, () -> {}, original);
   }
 
+  /** Writes a file that has no {@link SectorChecksums} again, with them. No position changes. */
+  public static void addSectorChecksums(Blocks file, OutputStream out, Runnable afterBlock)
+      throws IOException {
+    BlockOutput copy = new BlockOutput(out, afterBlock);
+    long end = file.bodyBytes() - Long.BYTES;
+    for (int block = 0; copy.position() < end; block++) {
+      MemorySegment rest = file.readChecked(block).asSlice(copy.position() % Blocks.BLOCK_BYTES);
+      copy.write(rest.asSlice(0, Math.min(rest.byteSize(), end - copy.position())));
+    }
+    copy.finish(file.descriptor());
+  }
+
   private BlockOutput(OutputStream out, Runnable afterBlock, Blocks original) {
     this.original = original;
     this.afterBlock = afterBlock;

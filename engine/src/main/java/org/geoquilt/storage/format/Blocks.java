@@ -44,7 +44,7 @@ import org.geoquilt.storage.buffer.Page;
  * Trailer := BodyBytes:i64 FooterCrc:i32 Magic:i32    the CRC32C covers Footer and BodyBytes
  * </pre>
  *
- * <p>Releases 0.1 and 0.3 wrote no table.
+ * <p>Releases 0.1 and 0.3 wrote no table, so the scrub adds one.
  *
  * <p>The body is read only from {@link Page}s, and a block becomes one only by passing its
  * checksum. Thread-safe, unless it is {@link #ofDamaged}.
@@ -214,6 +214,16 @@ public final class Blocks {
     return SectorChecksums.tableStart(bodyBytes - Long.BYTES);
   }
 
+  /** Whether a sound file has {@link SectorChecksums}. */
+  public boolean hasSectorChecksums() {
+    long table = checksumsStart();
+    byte[] first =
+        read(0, (int) Math.min(table, SectorChecksums.sectorBytes(table))).toArray(JAVA_BYTE);
+    return (SectorChecksums.sum(0, first, first.length)
+            ^ SectorChecksums.crc(descriptor, 0, descriptor.length))
+        == read(table, Integer.BYTES).get(INT, 0);
+  }
+
   public byte[] descriptor() {
     return descriptor;
   }
@@ -320,6 +330,13 @@ public final class Blocks {
 
   private void verifyStored(int block, byte[] buffer) {
     verify(block, read(start(block), MemorySegment.ofArray(buffer).asSlice(0, length(block))));
+  }
+
+  /** Returns a block as it is stored now. It makes no page, and so evicts none. */
+  MemorySegment readChecked(int block) {
+    byte[] bytes = new byte[length(block)];
+    verifyStored(block, bytes);
+    return MemorySegment.ofArray(bytes);
   }
 
   void verify(int block, MemorySegment bytes) {

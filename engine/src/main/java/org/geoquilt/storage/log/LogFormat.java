@@ -2,7 +2,6 @@ package org.geoquilt.storage.log;
 
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +32,13 @@ final class LogFormat {
    * What a file holds. A last record that the file's end cuts short was never synced, and is left
    * out.
    *
+   * @param payloads those of the sound records, in the order of their records' positions
    * @param damaged the payloads of the records that fail a checksum, by their records' positions.
    *     Where a header is damaged, the payload is taken to reach to the next sound header
    * @param hasLaterVersion whether a later release wrote any of its records
    */
-  record Contents(List<byte[]> payloads, Map<Integer, byte[]> damaged, boolean hasLaterVersion) {}
+  record Contents(
+      Map<Integer, byte[]> payloads, Map<Integer, byte[]> damaged, boolean hasLaterVersion) {}
 
   private LogFormat() {}
 
@@ -57,7 +58,7 @@ final class LogFormat {
 
   static Contents decode(byte[] file, long salt) {
     ByteBuffer in = ByteBuffer.wrap(file);
-    List<byte[]> payloads = new ArrayList<>();
+    Map<Integer, byte[]> payloads = new TreeMap<>();
     Map<Integer, byte[]> damaged = new TreeMap<>();
     boolean later = false;
     for (int start = 0, end; start + HEADER_BYTES <= file.length; start = end) {
@@ -75,7 +76,7 @@ final class LogFormat {
         end = from + length;
         byte[] payload = Arrays.copyOfRange(file, from, end);
         if (in.getInt(start + 3 * Integer.BYTES) == checksum(salt, file, from, length)) {
-          payloads.add(payload);
+          payloads.put(start, payload);
         } else {
           damaged.put(start, payload);
         }

@@ -1,32 +1,34 @@
 package org.geoquilt.storage.log;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.storage.disk.DiskErrors;
-import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.Volume;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * left, released ones included, and appends only to new files. Thread-safe.
  *
  * <p>{@link #compact} keeps a few lasting records from holding many files. A file that cannot be
- * read, or for whose records the owner has no room, waits for {@link #resumeReplay}.
+ * read whole, or for whose records the owner has no room, waits for {@link #resumeReplay}.
  */
 public final class WriteAheadLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
@@ -53,6 +55,9 @@ public final class WriteAheadLog implements AutoCloseable {
    * moment.
    */
   private static final int MOST_SPARSE_FILES = 2;
+
+  /** A replay that has failed so often is tried only at every so many calls, to spare the disk. */
+  private static final int PROMPT_ATTEMPTS = 30;
 
   /** Takes over a record that is durable. */
   public interface Owner {
@@ -86,10 +91,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final Set<LiveRecord> records = ConcurrentHashMap.newKeySet();
 
   /** The files of earlier processes that have yet to be replayed, the oldest first. */
-  private final Queue<Path> unreplayed = new ConcurrentLinkedQueue<>();
-
-  /** The files whose failure has been logged. */
-  private final Set<Path> reported = ConcurrentHashMap.newKeySet();
+  private final Queue<Replay> unreplayed = new ConcurrentLinkedQueue<>();
 
   /** Held while a file is created. Releasing a record never waits for it. */
   private final Object rotating = new Object();
@@ -109,7 +111,7 @@ public final class WriteAheadLog implements AutoCloseable {
       files
           .filter(file -> NAME.matcher(file.getFileName().toString()).matches())
           .sorted(Comparator.comparingLong(file -> file.toFile().lastModified()))
-          .forEach(log.unreplayed::add);
+          .forEach(file -> log.unreplayed.add(log.new Replay(file)));
       log.resumeReplay(false);
       directory.disk().syncDirectory(directory.path());
     } catch (IOException e) {
@@ -125,66 +127,14 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public void resumeReplay(boolean atLeastOne) {
     boolean isDue = atLeastOne;
-    for (Path path : List.copyOf(unreplayed)) {
+    for (Replay replay : List.copyOf(unreplayed)) {
       if (closed || !(isDue || owner.hasRoom())) {
         return;
       }
-      try {
-        replay(path);
-        unreplayed.remove(path);
+      if (replay.tryToFinish()) {
+        unreplayed.remove(replay);
         isDue = false;
-      } catch (IOException e) {
-        if (reported.add(path)) {
-          LOG.error(
-              "{} is tried again later, and its rows may be missing here until then: {}",
-              path,
-              e.toString());
-        }
       }
-    }
-  }
-
-  /** A file stays for good if it has a record that is not this release's or the owner's. */
-  private void replay(Path path) throws IOException {
-    String salt = MoreFiles.getNameWithoutExtension(path);
-    LogFormat.Contents contents = LogFormat.decode(read(path), HexFormat.fromHexDigitsToLong(salt));
-    CountedFile file = new CountedFile(path, null);
-    boolean keep = contents.hasLaterVersion();
-    for (Map.Entry<Integer, byte[]> damaged : contents.damaged().entrySet()) {
-      LOG.warn(
-          "the record at byte {} of {} is torn or damaged, and is set aside",
-          damaged.getKey(),
-          path);
-      try {
-        owner.keepDamaged(salt + "-" + damaged.getKey(), damaged.getValue());
-      } catch (IOException e) {
-        LOG.error("{} is left as it is: {}", path, e.toString());
-        keep = true;
-      }
-    }
-    for (byte[] payload : contents.payloads()) {
-      try {
-        handOver(file, payload);
-      } catch (SqlException refusal) {
-        if (refusal.getCause() instanceof IOException passing) {
-          throw passing;
-        }
-        LOG.error("{} is left as it is: {}", path, refusal.getMessage());
-        keep = true;
-      }
-    }
-    if (!keep) {
-      file.release();
-    }
-  }
-
-  private byte[] read(Path path) throws IOException {
-    try (DiskFile stored = directory.disk().open(path, StandardOpenOption.READ)) {
-      // The process may have died between a write and its sync.
-      stored.sync();
-      byte[] bytes = new byte[Math.toIntExact(Files.size(path))];
-      stored.read(0, ByteBuffer.wrap(bytes));
-      return bytes;
     }
   }
 
@@ -278,6 +228,84 @@ public final class WriteAheadLog implements AutoCloseable {
   public void close() {
     closed = true;
     open.forEach(CountedFile::closeWriter);
+  }
+
+  /** The replay of one file, which may take several attempts. Each record is handed over once. */
+  private final class Replay {
+    private final CountedFile file;
+    private final LogReader reader;
+
+    /** The positions of the sound records that the owner has taken or refused. */
+    private final Set<Integer> offered = new HashSet<>();
+
+    /** The hash of each damaged record that the owner has stored, by the record's position. */
+    private final Map<Integer, Integer> setAside = new HashMap<>();
+
+    /** A file stays for good if it has a record that is not this release's or the owner's. */
+    private boolean staysForGood;
+
+    private int calls;
+
+    Replay(Path path) {
+      file = new CountedFile(path, null);
+      reader = new LogReader(directory.disk(), path);
+    }
+
+    boolean tryToFinish() {
+      if (++calls > PROMPT_ATTEMPTS && calls % PROMPT_ATTEMPTS != 0) {
+        return false;
+      }
+      try {
+        LogFormat.Contents contents = reader.read();
+        staysForGood |= contents.hasLaterVersion();
+        Predicate<Integer> isNew = position -> !offered.contains(position);
+        offer(new TreeMap<>(Maps.filterKeys(contents.payloads(), isNew::test)));
+        for (var damaged : Maps.filterKeys(contents.damaged(), isNew::test).entrySet()) {
+          setAside(damaged.getKey(), damaged.getValue());
+        }
+        reader.requireComplete();
+      } catch (IOException e) {
+        if (calls == 1) {
+          LOG.error(
+              "{} is tried again later, and its rows may be missing here until then: {}",
+              file.path,
+              e.toString());
+        }
+        return false;
+      }
+      if (!staysForGood) {
+        file.release();
+      }
+      return true;
+    }
+
+    private void setAside(int position, byte[] payload) throws IOException {
+      Integer hash = Arrays.hashCode(payload);
+      if (!hash.equals(setAside.get(position))) {
+        owner.keepDamaged(MoreFiles.getNameWithoutExtension(file.path) + "-" + position, payload);
+        setAside.put(position, hash);
+        LOG.warn(
+            "the record at byte {} of {} is torn or damaged, and is set aside",
+            position,
+            file.path);
+      }
+    }
+
+    private void offer(Map<Integer, byte[]> payloads) throws IOException {
+      reader.makeDurable(payloads);
+      for (Map.Entry<Integer, byte[]> record : payloads.entrySet()) {
+        try {
+          handOver(file, record.getValue());
+        } catch (SqlException refusal) {
+          if (refusal.getCause() instanceof IOException passing) {
+            throw passing;
+          }
+          LOG.error("{} is left as it is: {}", file.path, refusal.getMessage());
+          staysForGood = true;
+        }
+        offered.add(record.getKey());
+      }
+    }
   }
 
   /** A record that is not released. It has a reference to the file with its newest copy. */

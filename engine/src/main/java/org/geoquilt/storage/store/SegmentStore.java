@@ -15,7 +15,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.PartRef;
@@ -406,14 +405,19 @@ public final class SegmentStore implements AutoCloseable {
     synchronized (this) {
       parts = segmentSet.all().stream().map(stored -> stored.segment().part()).distinct().toList();
     }
-    for (long part : parts) {
-      try (SegmentRefs refs = newRefs()) {
-        refs.segments(part).forEach(stored -> stored.verifyAll(pause));
-      } catch (SqlException corrupt) {
-        // Closing the references has set the segment aside.
-        LOG.warn("scrub: {}", corrupt.getMessage());
+    parts.forEach(new Scrubber(this, directory, pause)::scrub);
+  }
+
+  /** Puts a copy in a segment's place. If the segment has gone meanwhile, the copy goes too. */
+  void replace(StoredSegment original, StoredSegment copy) {
+    boolean replaced;
+    synchronized (this) {
+      replaced = segmentSet.remove(original);
+      if (replaced) {
+        segmentSet.add(copy);
       }
     }
+    retire(replaced ? original : copy);
   }
 
   synchronized List<StoredSegment> segmentsOf(PartRef part) {

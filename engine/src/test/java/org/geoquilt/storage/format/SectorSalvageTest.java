@@ -2,12 +2,15 @@ package org.geoquilt.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Random;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,6 +74,49 @@ class SectorSalvageTest extends DamagedReplicas {
     }
 
     assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
+  }
+
+  /** The bad sectors alternate too often for a splice, and two copies cannot vote. */
+  @Test
+  void testScrubGivesFilesOfEarlierReleasesTheirSectorChecksums() throws IOException {
+    withSectorChecksums = false;
+    Random random = new Random(1);
+    RandomRows rows = RandomRows.of(random, 100, 0, true);
+    assigned.addAll(Collections.nCopies(WORKERS, KeyRanges.ALL));
+    store(rows);
+    for (int worker = 0; worker < WORKERS; worker++) {
+      try (SegmentStore store = SegmentStore.open(directory.resolve("w" + worker))) {
+        store.scrub(() -> {});
+        Path rewritten = file(worker);
+        store.scrub(() -> {});
+        assertThat(directory.resolve("w" + worker).toFile().listFiles())
+            .containsExactly(rewritten.toFile());
+      }
+    }
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    rows.part(1).writeTo(KeyRanges.ALL, expected);
+    assertThat(file(0)).hasBinaryContent(expected.toByteArray());
+
+    for (int worker = 0; worker < 3; worker++) {
+      Files.delete(file(worker));
+    }
+    for (int sector = 0; sector < 30; sector++) {
+      overwrite(3 + sector % 2, sector, random);
+    }
+    assertThat(salvage(rows)).isEqualTo(KeyRanges.ALL);
+  }
+
+  @Test
+  void testScrubDoesNotBringBackAFileThatWentMeanwhile() throws IOException {
+    withSectorChecksums = false;
+    assigned.addAll(Collections.nCopies(WORKERS, KeyRanges.ALL));
+    store(RandomRows.of(new Random(1), 100, 0, true));
+
+    try (SegmentStore store = SegmentStore.open(directory.resolve("w0"))) {
+      store.scrub(() -> store.discard(1, 0));
+
+      assertThat(directory.resolve("w0")).isEmptyDirectory();
+    }
   }
 
   /** As in a cluster of three workers. */
