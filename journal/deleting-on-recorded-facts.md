@@ -33,6 +33,7 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 | A corrupt file | `Salvage.delete`, `SegmentDirectory.deleteQuarantined` | Its part goes for one of these reasons, or all replicas of its keys have reported that they are whole. |
 | A segment in memory that fails a check | `SegmentStore.quarantine` | This is still an inference: its record in the log is released, and the rows are left to the other replicas. It takes damage to the heap. |
 | A file of the log | `CountedFile.release` | Each record was released, or is synced in a later file, and each damaged one is stored elsewhere. |
+| Nothing, though bytes are overwritten | `LogReader.makeDurable` | Only records that have passed their checksum are written, each over itself. |
 | An old manifest | `LayerStore.save`, `LayerStore.saveAgainUnless`, `ManifestFiles.write`, `Volume.replaceFile`, `DurableFiles.replace` | A synced successor takes its name atomically. One that was not read has been moved away before. |
 | A file that was never finished | `SegmentDirectory.tidy`, `SegmentDirectory.create`, `SegmentDirectory.writeChecked`, `WriteAheadLog.create` | Its write was never reported. |
 | Scratch files and indexes | `ScratchFile.open`, `CacheFiles.delete`, `CacheFiles.write` | They hold no stored rows. |
@@ -42,11 +43,8 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 
 ## What "stored" means
 
-The unit is a whole change at a key. [The quorum](bugs/parts-have-different-quorums.md), a read, a checkpoint and a cutover all count that. A repair may also [bring single parts together](bugs/upgrade-cannot-unite-replicas.md).
-
-A replica that has missed an *earlier* change still counts for a load's quorum. Each change has two whole copies, one replica of every tile must be up to date, and replicas that missed different changes complete each other.
-So no single loss costs a row. But if a second worker is still down, the tile is unreadable until one of the two returns.
-Counting only up-to-date replicas was not built. A cluster's second worker is a replica before it has any rows, and so is a tile's new replica during a joint cutover, precisely so that loads need not wait for the copy. The stricter rule would stop all loads for that long.
+The unit is a replica that has all the committed changes of its tile. [The quorum](whole-replicas.md), `healthy_replicas`, a repair, the trimming of a log and a cutover all count that.
+A repair may also [bring single parts together](bugs/upgrade-cannot-unite-replicas.md), so a table comes back whichever workers hold its pieces.
 
 ## What the simulation sees
 

@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -82,6 +83,11 @@ class Cluster(Server):
             words = shlex.split((self.dir / "env").read_text(), comments=True)
             self.env = {name: value for name, equals, value in (word.partition("=") for word in words) if equals}
         return done
+
+    def start(self, nodes: list[str], *options: str) -> None:
+        """Starts some nodes at the same time, and waits until each serves or has given up."""
+        with ThreadPoolExecutor(len(nodes) + 1) as threads:
+            list(threads.map(lambda node: self.up("--only", node, *options, check=False), nodes))
 
     def geoquilt(self, *arguments: object, **options: Any) -> Any:
         return self.run(self.launcher, *arguments, **options)

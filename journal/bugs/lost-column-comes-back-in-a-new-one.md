@@ -14,7 +14,7 @@ A column that a surviving commit has written cannot have been lost, so whatever 
 | Name an added column by its position, type and default. | An append gives its target the source's added columns. If that append is lost and another follows, the target's own values would be taken for a lost column's. |
 | Cut the columns during the rewind. | `ADD COLUMN` is no change in the log, so the worker cannot see that one was lost. |
 
-A merged file of release 0.3 records nothing, and is read by its width as before. A column that such a file holds is therefore still wrong if a forced recovery loses it.
+A merged file of release 0.3 records no such versions. That gap was closed later, by [ids for added columns](../column-ids.md), which also answers the two objections to the first option.
 
 **Test.** `LostColumnTest` loses a column that a merge or a copy has written, and adds one of the same or another type. Without the fix all five cases failed: the lost values came back, a merge dropped a written column, and versions were read as values.
 

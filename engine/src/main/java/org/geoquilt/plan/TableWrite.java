@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -26,7 +27,11 @@ public record TableWrite(
    * @param numbered the increment of each column that a sequence is to fill, by its position. A
    *     spool counts from 0 in these
    */
-  public record Additions(RowConstraints constraints, Map<Integer, Long> numbered, RowIds ids) {}
+  public record Additions(
+      RowConstraints constraints,
+      Map<Integer, Long> numbered,
+      RowIds ids,
+      StoredColumnIds columnIds) {}
 
   /** Whether its tasks must be told their positions, by {@link #at}. */
   public boolean isPositional() {
@@ -37,7 +42,11 @@ public record TableWrite(
   public TableWrite at(int position, Plan rows) {
     Additions all = additions.orElseThrow();
     Additions own =
-        new Additions(all.constraints, all.numbered, ((RowIds.Consecutive) all.ids).of(position));
+        new Additions(
+            all.constraints,
+            all.numbered,
+            ((RowIds.Consecutive) all.ids).of(position),
+            all.columnIds);
     return new TableWrite(rows, id, Optional.of(own), removes, shunned);
   }
 

@@ -3,6 +3,7 @@ package org.geoquilt.storage;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -16,7 +17,11 @@ import org.geoquilt.data.type.Type;
  *     empty if the file does not say
  */
 public record SegmentSchema(
-    List<Type> types, int tiled, Optional<LayerHeader> layer, List<Long> writtenSince) {
+    List<Type> types,
+    int tiled,
+    Optional<LayerHeader> layer,
+    List<Long> writtenSince,
+    StoredColumnIds ids) {
   /** In {@link #writtenSince}, this says that the column came from a file which did not say. */
   public static final long UNKNOWN = 0;
 
@@ -33,12 +38,18 @@ public record SegmentSchema(
 
   /** The schema of one part's rows, whose version only the catalog knows. */
   public SegmentSchema(List<Type> types, int tiled) {
-    this(types, tiled, Optional.empty(), List.of());
+    this(types, tiled, Optional.empty(), List.of(), StoredColumnIds.NONE);
   }
 
-  /** The schema without the column of versions, if it has one. */
+  /**
+   * Returns the types of the table's columns alone, without their ids and the column of versions.
+   */
   public SegmentSchema ofTable() {
-    return layer.isEmpty() ? this : new SegmentSchema(types.subList(0, types.size() - 1), tiled);
+    return new SegmentSchema(layer.isEmpty() ? types : types.subList(0, types.size() - 1), tiled);
+  }
+
+  public SegmentSchema withIds(StoredColumnIds others) {
+    return new SegmentSchema(types, tiled, layer, writtenSince, others);
   }
 
   /** Whether a geography decides where rows are. */

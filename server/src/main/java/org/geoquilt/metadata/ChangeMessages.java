@@ -47,7 +47,9 @@ final class ChangeMessages {
     CatalogProto.ChangeLog.AddedColumn.Builder message =
         CatalogProto.ChangeLog.AddedColumn.newBuilder()
             .setPosition(column.position())
-            .setTypeOid(column.type().oid());
+            .setTypeOid(column.type().oid())
+            .setStorage(column.storage())
+            .setId(column.id());
     column.value().ifPresent(message::setValue);
     return message.build();
   }
@@ -56,7 +58,9 @@ final class ChangeMessages {
     return new AddedColumn(
         stored.getPosition(),
         Type.withOid(stored.getTypeOid()).orElseThrow(() -> EntryFormat.unknown("a column")),
-        stored.hasValue() ? Optional.of(stored.getValue()) : Optional.empty());
+        stored.hasValue() ? Optional.of(stored.getValue()) : Optional.empty(),
+        stored.getStorage(),
+        stored.getId());
   }
 
   static CatalogProto.ChangeRun run(List<Change> changes) {

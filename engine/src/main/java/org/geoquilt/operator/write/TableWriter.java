@@ -158,7 +158,7 @@ public final class TableWriter extends ConcatenatedSource {
       all = PlanBuilder.positions(0, columns.size());
 
       checker = new ConstraintChecker(additions.constraints());
-      sorter = newSorter(SegmentSchema.of(columns));
+      sorter = newSorter(SegmentSchema.of(columns).withIds(additions.columnIds()));
       statistics = new StatisticsCollector(columns);
       blocks =
           switch (additions.ids()) {

@@ -1,16 +1,20 @@
 package org.geoquilt.storage.format;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.LayerHeader;
@@ -22,10 +26,11 @@ import org.geoquilt.storage.SegmentSchema;
  * What a segment file holds, and where. Unlike the rest of the file it is big-endian.
  *
  * <pre>
- * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing (Layer Written?)?
+ * Descriptor  := Identity Coverage Schema Rows:i32 Packing* BlobPacking* RunBounds:i64 Packing Ids? (Layer Written?)?
  * Identity    := Cluster:i128 Part:i64 Nonce:i64             {@link PartIdentity}
  * Coverage    := Count:i32 Bound:i64*
  * Schema      := Count:i32 TypeOid:i32* Tiled:i32
+ * Ids         := -1:i64 Storage:i64 Count:i32 (Position:i32 Id:i64)*   {@link StoredColumnIds}
  * Layer       := From:i64 Through:i64 Oldest:i64              {@link LayerHeader}
  * Written     := Since:i64*                                  one for each column but that of versions
  * Packing     := Offset:i64 Least:i64 Greatest:i64           one for each number of {@link SegmentFields}
@@ -44,6 +49,9 @@ public record SegmentDescriptor(
     List<BlobPacking> blobs,
     long runBounds,
     NumberPacking runKeys) {
+
+  /** No layer begins at this version. */
+  private static final long IDS_FOLLOW = -1;
 
   int runs() {
     return Math.ceilDiv(rows, Segment.RUN_ROWS);
@@ -71,6 +79,7 @@ public record SegmentDescriptor(
     }
     out.writeLong(runBounds);
     write(out, runKeys);
+    write(out, schema.ids());
     schema.layer().ifPresent(layer -> write(out, layer));
     schema.writtenSince().forEach(out::writeLong);
     return out.toByteArray();
@@ -119,10 +128,14 @@ public record SegmentDescriptor(
                 new BlobPacking(in.readLong(), in.readInt(), in.readBoolean(), read(in), read(in)));
     long runBounds = in.readLong();
     NumberPacking runKeys = read(in);
+    boolean hasIds =
+        unread.available() >= Long.BYTES
+            && ByteBuffer.wrap(bytes).getLong(bytes.length - unread.available()) == IDS_FOLLOW;
+    StoredColumnIds ids = hasIds ? readIds(in) : StoredColumnIds.NONE;
     Optional<LayerHeader> layer =
         unread.available() == 0 ? Optional.empty() : Optional.of(readLayer(in));
     List<Long> writtenSince = repeat(unread.available() == 0 ? 0 : types.size() - 1, in::readLong);
-    SegmentSchema schema = new SegmentSchema(types, tiled, layer, writtenSince);
+    SegmentSchema schema = new SegmentSchema(types, tiled, layer, writtenSince, ids);
     return new SegmentDescriptor(
         part, new KeyRanges(bounds), schema, rows, numbers, blobs, runBounds, runKeys);
   }
@@ -141,6 +154,27 @@ public record SegmentDescriptor(
     out.writeLong(layer.from());
     out.writeLong(layer.through());
     out.writeLong(layer.oldest());
+  }
+
+  private static void write(ByteArrayDataOutput out, StoredColumnIds ids) {
+    if (!ids.equals(StoredColumnIds.NONE)) {
+      out.writeLong(IDS_FOLLOW);
+      out.writeLong(ids.storage());
+      out.writeInt(ids.byPosition().size());
+      ids.byPosition()
+          .forEach(
+              (position, id) -> {
+                out.writeInt(position);
+                out.writeLong(id);
+              });
+    }
+  }
+
+  private static StoredColumnIds readIds(ByteArrayDataInput in) {
+    long _ = in.readLong();
+    return new StoredColumnIds(
+        in.readLong(),
+        ImmutableMap.copyOf(repeat(in.readInt(), () -> Map.entry(in.readInt(), in.readLong()))));
   }
 
   private static LayerHeader readLayer(ByteArrayDataInput in) {

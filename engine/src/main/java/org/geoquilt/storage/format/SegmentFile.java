@@ -110,7 +110,9 @@ public final class SegmentFile implements Segment {
           SegmentFields.objects(column), constant.blobs[SegmentFields.objects(0)].repeated(rows));
     }
     SegmentSchema stored = descriptor.schema();
-    schema = new SegmentSchema(types, stored.tiled(), stored.layer(), stored.writtenSince());
+    schema =
+        new SegmentSchema(
+            types, stored.tiled(), stored.layer(), stored.writtenSince(), stored.ids());
     numbers = allNumbers.toArray(PackedNumbers[]::new);
     blobs = allBlobs.toArray(PackedBlobs[]::new);
     runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());

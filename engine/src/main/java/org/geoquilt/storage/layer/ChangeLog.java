@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
@@ -84,6 +85,11 @@ public record ChangeLog(
         changes,
         pending,
         others);
+  }
+
+  /** Returns the ids that a new segment of the table gives its columns. */
+  public StoredColumnIds columnIds() {
+    return AddedColumn.idsIn(storage, addedColumns);
   }
 
   /** The log of a storage to which nothing has been committed. */

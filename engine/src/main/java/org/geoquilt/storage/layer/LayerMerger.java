@@ -5,16 +5,20 @@ import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.Segment;
@@ -146,11 +150,7 @@ public final class LayerMerger {
       long leftOut = input.writtenSince(width);
       if ((leftOut != SegmentSchema.NEVER && leftOut != SegmentSchema.UNKNOWN)
           || !input.file.schema().types().subList(0, width).equals(shared.types())) {
-        throw new SqlException(
-            SqlState.UNAVAILABLE,
-            "the segments of table "
-                + rewrite.storage()
-                + " differ in a column that was not added");
+        throw differentColumns();
       }
     }
     List<Long> since =
@@ -158,13 +158,42 @@ public final class LayerMerger {
             .mapToObj(
                 column ->
                     merged.stream()
-                        .mapToLong(input -> input.writtenSince(column))
+                        .mapToLong(
+                            input -> Math.max(input.writtenSince(column), input.piece.version()))
                         .min()
                         .orElseThrow())
             .toList();
     List<Type> types = new ArrayList<>(shared.types());
     types.add(Type.BIGINT);
-    return new SegmentSchema(types, shared.tiled(), Optional.of(header), since);
+    return new SegmentSchema(
+        types, shared.tiled(), Optional.of(header), since, idsOf(merged, width));
+  }
+
+  /** A merge in memory knows no added column, and so takes their ids from its inputs. */
+  private StoredColumnIds idsOf(List<Input> merged, int width) {
+    Map<Integer, Long> ids =
+        new HashMap<>(AddedColumn.idsIn(rewrite.storage(), rewrite.addedColumns()).byPosition());
+    for (Input input : merged) {
+      StoredColumnIds stored = input.file.schema().ids();
+      stored
+          .byPosition()
+          .forEach(
+              (position, id) -> {
+                boolean isRead =
+                    stored.storage() == rewrite.storage() && position < input.file.storedColumns();
+                if (isRead && !ids.computeIfAbsent(position, _ -> id).equals(id)) {
+                  throw differentColumns();
+                }
+              });
+    }
+    ids.keySet().removeIf(position -> position >= width);
+    return new StoredColumnIds(rewrite.storage(), ids);
+  }
+
+  private SqlException differentColumns() {
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the segments of table " + rewrite.storage() + " differ in a column that was not added");
   }
 
   private SegmentMerger ofRows(Rewrite.Output output, int columns) {

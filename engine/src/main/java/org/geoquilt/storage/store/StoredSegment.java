@@ -104,10 +104,11 @@ final class StoredSegment {
 
   /**
    * Returns the segment with all these columns of its table, for reading its rows up to a version.
-   * Each number gives another object with the same rows.
+   * Each number gives another object with the same rows. It fails as {@link
+   * AddedColumns#matchingWidth} does.
    */
   synchronized SegmentFile alias(int number, long version, List<AddedColumn> added) {
-    int width = AddedColumns.widthAt(segment, version);
+    int width = AddedColumns.matchingWidth(segment, version, added);
     List<AddedColumn> lacked = AddedColumns.lackedBy(width, added);
     if (number == 0 && lacked.isEmpty() && width == segment.storedColumns()) {
       return segment;

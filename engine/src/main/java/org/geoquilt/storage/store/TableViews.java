@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.LayerHeader;
@@ -18,9 +20,12 @@ import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.layer.Piece;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns the layers that answer for a table into the segments that a task reads. Thread-safe. */
 final class TableViews {
+  private static final Logger LOG = LoggerFactory.getLogger(TableViews.class);
   private static final int MOST_VIEWS = 256;
 
   /** A table's view, with the segments that must stay open for it. */
@@ -104,6 +109,12 @@ final class TableViews {
                   new Held(
                       view(cover.held(), uses, log.addedColumns()),
                       uses.stream().map(Use::stored).toList()));
+    } catch (SqlException mismatch) {
+      if (mismatch.state() != SqlState.UNAVAILABLE) {
+        throw mismatch;
+      }
+      LOG.error("table {} is missing here: {}", log.storage(), mismatch.getMessage());
+      return Optional.of(new Held(TableSegments.NOTHING, List.of()));
     }
   }
 

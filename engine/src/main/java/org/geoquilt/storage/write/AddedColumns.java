@@ -1,7 +1,5 @@
 package org.geoquilt.storage.write;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +7,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartIdentity;
@@ -37,6 +37,44 @@ public final class AddedColumns {
                 .count();
   }
 
+  /**
+   * Returns how many of the table's columns are read from the file, for its rows up to a version.
+   * It fails with 58000 if those rows were written with other columns than the table has.
+   */
+  public static int matchingWidth(SegmentFile segment, long version, List<AddedColumn> added) {
+    int width = widthAt(segment, version);
+    for (AddedColumn column : added) {
+      if (column.position() >= width) {
+        requireMatch(column.position() == width, segment, width);
+        break;
+      } else if (predates(segment, column)) {
+        return column.position();
+      }
+      requireMatch(!column.differsFrom(segment.schema().ids()), segment, column.position());
+    }
+    return width;
+  }
+
+  /**
+   * Whether release 0.3 merged what the file has at the position of a column that was added since.
+   * That belongs to a column which a forced recovery has lost. A merged part's nonce is its
+   * storage.
+   */
+  private static boolean predates(SegmentFile segment, AddedColumn column) {
+    List<Long> since = segment.schema().writtenSince();
+    return segment.schema().layer().isPresent()
+        && column.wasAddedTo(segment.identity().nonce())
+        && (since.isEmpty() || since.get(column.position()) == SegmentSchema.UNKNOWN);
+  }
+
+  private static void requireMatch(boolean matches, SegmentFile segment, int position) {
+    if (!matches) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "part %d does not have its table's column %d".formatted(segment.part(), position + 1));
+    }
+  }
+
   /** Returns those of a table's added columns that a segment of this width lacks. */
   public static List<AddedColumn> lackedBy(int width, List<AddedColumn> added) {
     return added.stream().filter(column -> column.position() >= width).toList();
@@ -51,9 +89,7 @@ public final class AddedColumns {
    * Returns a new object for the segment's file, which reads so many of its columns and then these.
    */
   public static SegmentFile widen(SegmentFile segment, int width, List<AddedColumn> lacked) {
-    checkState(
-        lacked.isEmpty() || lacked.getFirst().position() == width,
-        "a segment lacks a column that was not added");
+
     return new SegmentFile(
         segment.blocks(), width, lacked.stream().map(AddedColumns::asSegment).toList());
   }

@@ -129,6 +129,7 @@ public final class SegmentMender implements AutoCloseable {
   private static boolean mayHaveRowsOf(SegmentFile damaged, SegmentFile file) {
     return file.identity().cluster().equals(damaged.identity().cluster())
         && (file.part() != damaged.part() || file.identity().equals(damaged.identity()))
+        && !file.schema().ids().contradict(damaged.schema().ids())
         && (file.rows() == 0 || file.schema().ofTable().equals(damaged.schema().ofTable()));
   }
 

@@ -3,8 +3,14 @@ package org.geoquilt.storage.layer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,6 +22,9 @@ import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.format.BlockOutput;
+import org.geoquilt.storage.format.Blocks;
+import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.TestSegments;
@@ -25,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table has one column and one row. Then it gets a second column, which the catalog forgets. */
 class LostColumnTest implements CatalogView {
@@ -95,6 +105,67 @@ class LostColumnTest implements CatalogView {
     assertThatThrownBy(() -> secondColumn(narrow)).isInstanceOf(IndexOutOfBoundsException.class);
   }
 
+  @ParameterizedTest
+  @MethodSource("successors")
+  void testColumnThatRelease03MergedIsLostToo(AddedColumn successor) throws IOException {
+    merge(load(first.withAddedColumns(List.of(YEAR)), 12, 2L, 1999L));
+    store.close();
+    removeVersionsOfColumns();
+    forks.add(10L);
+    open();
+
+    ChangeLog altered = first.trimmed(10).withAddedColumns(List.of(successor.addedTo(STORAGE)));
+    assertThat(secondColumn(altered)).containsExactly(successor.decodedValue());
+
+    ChangeLog loaded = load(altered.inTimeline(1), 20, 3L, successor.decodedValue());
+    merge(loaded);
+    assertThat(secondColumn(loaded)).hasSize(2).containsOnly(successor.decodedValue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testRowsThatWereWrittenWithAnotherColumnAreMissing(boolean merges) {
+    ChangeLog written = load(first.withAddedColumns(List.of(YEAR.addedTo(STORAGE))), 12, 2L, 1999L);
+    if (merges) {
+      merge(written);
+    }
+    store.close();
+    open();
+
+    try (SegmentRefs refs = store.newRefs()) {
+      ChangeLog mistaken = written.withAddedColumns(List.of(YEAR.addedTo(STORAGE)));
+      assertThat(refs.view(mistaken).held()).isEqualTo(KeyRanges.NONE);
+    }
+    assertThat(secondColumn(written)).containsExactlyInAnyOrder(2026L, 1999L);
+  }
+
+  @Test
+  void testRowsThatLackAColumnWhichWasNotAddedAreMissing() {
+    ChangeLog mistaken = first.withAddedColumns(List.of(AddedColumn.of(2, Type.BIGINT, 1L)));
+
+    try (SegmentRefs refs = store.newRefs()) {
+      assertThat(refs.view(mistaken).held()).isEqualTo(KeyRanges.NONE);
+    }
+  }
+
+  /** Gives the one merged file, which has two columns, the footer of release 0.3. */
+  private void removeVersionsOfColumns() throws IOException {
+    Path file =
+        Iterables.getOnlyElement(
+                List.of(
+                    directory
+                        .resolve("segments")
+                        .toFile()
+                        .listFiles((_, name) -> name.endsWith(".segment"))))
+            .toPath();
+    Blocks blocks = new SegmentFile(MemorySegment.ofArray(Files.readAllBytes(file)), "").blocks();
+    try (OutputStream out = Files.newOutputStream(file)) {
+      BlockOutput copy = new BlockOutput(out, () -> {});
+      copy.write(blocks.slice(Long.BYTES, blocks.checksumsStart()));
+      copy.finish(Arrays.copyOf(blocks.descriptor(), blocks.descriptor().length - 2 * Long.BYTES));
+    }
+  }
+
   private void open() {
     store = SegmentStore.open(directory.resolve("segments"));
     store.layers().follow(this);
@@ -107,7 +178,7 @@ class LostColumnTest implements CatalogView {
     TestSegments part =
         new TestSegments(
             version,
-            new SegmentSchema(types, -1),
+            new SegmentSchema(types, -1).withIds(log.columnIds()),
             Batch.ofRows(types, List.<Object[]>of(row)),
             new long[] {version},
             List.of(Presence.of(null, version)));

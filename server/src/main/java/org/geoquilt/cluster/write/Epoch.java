@@ -119,7 +119,7 @@ final class Epoch implements AutoCloseable {
   }
 
   private void sort(Table table, List<SmallLoad.Edit> edits, EpochStatistics statistics) {
-    SegmentSchema schema = SegmentSchema.of(table.columns());
+    SegmentSchema schema = SegmentSchema.of(table.columns()).withIds(table.log().columnIds());
     List<Batch> added = edits.stream().flatMap(edit -> edit.added().stream()).toList();
     if (!added.isEmpty()) {
       Batch rows = Batch.concat(schema.types(), added);

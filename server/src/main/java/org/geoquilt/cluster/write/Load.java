@@ -231,7 +231,8 @@ public final class Load implements AutoCloseable {
   }
 
   private SegmentSchema schemaOf(long table) {
-    return SegmentSchema.of(writes.edit(table).defined().columns());
+    Table defined = writes.edit(table).defined();
+    return SegmentSchema.of(defined.columns()).withIds(defined.log().columnIds());
   }
 
   /** The workers that may run a task just now. */

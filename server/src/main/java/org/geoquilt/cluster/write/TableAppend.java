@@ -1,8 +1,9 @@
 package org.geoquilt.cluster.write;
 
-import java.util.Comparator;
+import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
@@ -82,16 +83,15 @@ record TableAppend(Table source, Table target) {
 
   /** The target must know the values of the columns that the source's segments lack, too. */
   private static List<AddedColumn> addedColumns(Table from, Table to) {
-    List<AddedColumn> all =
-        Stream.concat(from.log().addedColumns().stream(), to.log().addedColumns().stream())
-            .distinct()
-            .sorted(Comparator.comparingInt(AddedColumn::position))
-            .toList();
-    if (all.stream().mapToInt(AddedColumn::position).distinct().count() < all.size()) {
-      throw SqlException.unsupported(
-          "appending a table to which a column was added with another default than the target's",
-          "Use INSERT ... SELECT.");
+    Map<Integer, AddedColumn> all = new TreeMap<>();
+    for (AddedColumn column :
+        Iterables.concat(to.log().addedColumns(), from.log().addedColumns())) {
+      if (!all.computeIfAbsent(column.position(), _ -> column).value().equals(column.value())) {
+        throw SqlException.unsupported(
+            "appending a table to which a column was added with another default than the target's",
+            "Use INSERT ... SELECT.");
+      }
     }
-    return all;
+    return List.copyOf(all.values());
   }
 }

@@ -45,7 +45,9 @@ final class ColumnAddition {
       if (value.isEmpty()) {
         return Optional.empty();
       }
-      added.add(AddedColumn.of(position, column.type(), checked(value.get(), column, table)));
+      added.add(
+          AddedColumn.of(position, column.type(), checked(value.get(), column, table))
+              .addedTo(table.id()));
       if (added.getLast().value().orElse("").length() > MOST_HEX_DIGITS) {
         return Optional.empty();
       }

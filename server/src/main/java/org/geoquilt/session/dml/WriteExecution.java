@@ -281,7 +281,12 @@ final class WriteExecution {
       Optional<RowIds> ids = Optional.ofNullable(route.ids.apply(write.firstRowId()));
       Optional<TableWrite.Additions> additions =
           ids.map(
-              each -> new TableWrite.Additions(rules.constraints(), numbering.increments(), each));
+              each ->
+                  new TableWrite.Additions(
+                      rules.constraints(),
+                      numbering.increments(),
+                      each,
+                      changes.table().log().columnIds()));
       List<WriteReceipt> receipts = new ArrayList<>();
       long resultRows =
           drain(
