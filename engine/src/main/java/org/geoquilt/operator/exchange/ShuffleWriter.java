@@ -90,7 +90,9 @@ record ShuffleWriter(
 
       boolean ended = false;
       while (!ended) {
-        ended = held.fill(source, Math.max(Batch.TARGET_ROWS, ROWS_A_PARTITION * count), mostBytes);
+        ended =
+            held.fillKeepingPoints(
+                source, Math.max(Batch.TARGET_ROWS, ROWS_A_PARTITION * count), mostBytes);
         memory.resize(2 * Math.min(mostBytes, held.bytes()));
         Batch rows = held.drain();
         append(rows, RowsByCode.of(partitioner.partitionsOf(rows), count), file, bytes);

@@ -8,6 +8,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
@@ -49,12 +50,13 @@ public final class BufferedRows {
    */
   public void addKeepingPoints(Batch batch) {
     if (batch.size() > 0) {
-      keep(
-          new Batch(
-              batch.size(),
-              Lists.transform(
-                  batch.columns(), each -> each instanceof ComputedPoints ? each : each.flat())));
+      keep(new Batch(batch.size(), Lists.transform(batch.columns(), BufferedRows::pointsOrFlat)));
     }
+  }
+
+  private static Vector pointsOrFlat(Vector column) {
+    PointColumn points = PointColumn.of(column);
+    return points == null ? column.flat() : new ComputedPoints(points);
   }
 
   private void keep(Batch batch) {
@@ -65,12 +67,21 @@ public final class BufferedRows {
 
   /** Reads on until the source ends, which gives true, or until one of the limits is reached. */
   public boolean fill(BatchSource source, long mostRows, long mostBytes) {
+    return fill(source, mostRows, mostBytes, this::add);
+  }
+
+  /** The same, by {@link #addKeepingPoints}. */
+  public boolean fillKeepingPoints(BatchSource source, long mostRows, long mostBytes) {
+    return fill(source, mostRows, mostBytes, this::addKeepingPoints);
+  }
+
+  private boolean fill(BatchSource source, long mostRows, long mostBytes, Consumer<Batch> adder) {
     while (rows < mostRows && bytes < mostBytes) {
       Batch batch = source.next();
       if (batch == null) {
         return true;
       }
-      add(batch);
+      adder.accept(batch);
     }
     return false;
   }
