@@ -6,9 +6,7 @@
 
 **Cause.** The sort was left out if the view had the place column at all, and it lay above the `LIMIT`. A recursion in a view numbered its rows as they arrived.
 
-**Still open.** The fix below is part of 4e924d75, which was [taken back](load-order-reveals-hidden-places.md) for its other half. It can probably return by itself.
-
-**Fix that was tried.** Only a readable column counts as showing the place. A `LIMIT` and a recursion in such a view go by the order of loading.
+**Fix.** Only a readable column counts as showing the place. A `LIMIT` and a recursion in such a view go by the order of loading.
 
 **Test.** The first four rows of `HiddenOrderTest` failed without the fix.
 

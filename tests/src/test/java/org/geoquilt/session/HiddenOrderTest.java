@@ -6,9 +6,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Blurred rows come, and are numbered, as their source was loaded and not as its places lie. */
 class HiddenOrderTest extends RightsFixture {
@@ -16,22 +16,26 @@ class HiddenOrderTest extends RightsFixture {
     super(new TestCluster(2));
   }
 
-  @Test
-  @KnownBug(name = "order-of-a-view-reveals-places", failsWith = "the order of loading")
-  void testLimitOfAViewDoesNotFollowHiddenPlaces() throws SQLException {
-    assertOrderOfLoading("limited", 5, "CREATE VIEW $ AS SELECT id, 0 AS n FROM $_all LIMIT 5");
-  }
-
-  @Test
-  @KnownBug(name = "load-order-reveals-hidden-places", failsWith = "the order of loading")
-  void testSerialNumbersDoNotFollowHiddenPlaces() throws SQLException {
-    assertOrderOfLoading(
-        "inserted",
-        12,
-        "CREATE TABLE $ (id int, day date, n serial); INSERT INTO $ SELECT id, '2020-01-01' FROM $_all");
-  }
-
-  private void assertOrderOfLoading(String name, int rows, String script) throws SQLException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          granted   | 12 | CREATE VIEW $ AS SELECT id, 0 AS n, geom FROM $_all
+          limited   |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM $_all LIMIT 5
+          nested    |  5 | CREATE VIEW $_some AS SELECT * FROM $_all LIMIT 5; CREATE VIEW $ AS SELECT id, 0 AS n FROM $_some
+          iterated  | 12 | CREATE VIEW $ AS WITH RECURSIVE r AS (SELECT id FROM $_all UNION SELECT id FROM r) SELECT id, 0 AS n FROM r
+          created   | 12 | CREATE TABLE $ AS SELECT id, 0 AS n, ST_SnapToGrid(geom, 100) FROM $_all
+          tied      | 12 | CREATE TABLE $ AS SELECT id, 0 AS n FROM $_all ORDER BY id / 100
+          sampled   |  5 | CREATE TABLE $ AS SELECT id, 0 AS n FROM $_all LIMIT 5
+          copied    | 12 | CREATE TABLE $_copy AS TABLE $_all; CREATE VIEW $ AS SELECT id, 0 AS n FROM $_copy
+          refreshed | 12 | CREATE MATERIALIZED VIEW $ AS SELECT id, 0 AS n FROM $_all WITH NO DATA; REFRESH MATERIALIZED VIEW $
+          inserted  | 12 | CREATE TABLE $ (id int, day date, n serial); INSERT INTO $ SELECT id, '2020-01-01' FROM $_all
+          merged    | 12 | CREATE TABLE $ (id int, n serial); MERGE INTO $ t USING $_all s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)
+          drawn     | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS SELECT id, nextval('$_n') AS n FROM $_all
+          """)
+  void orderDoesNotDependOnHiddenPlaces(String name, int rows, String script) throws SQLException {
     List<List<String>> answers = new ArrayList<>();
     for (int step : List.of(5, 7)) {
       String source =
@@ -42,11 +46,9 @@ class HiddenOrderTest extends RightsFixture {
       // A table without places is scanned by a hash of its row ids, so only a view has an order.
       String list = script.contains("CREATE VIEW") ? "id" : "unnest(array_agg(id))";
       answers.add(ann.run("SELECT " + list + " FROM " + name + step));
-      assertThat(ann.run("SELECT id FROM " + name + step + " WHERE n NOT IN (0, id)"))
-          .as("the order of loading")
-          .isEmpty();
+      assertThat(ann.run("SELECT id FROM " + name + step + " WHERE n NOT IN (0, id)")).isEmpty();
     }
     List<String> loaded = IntStream.rangeClosed(1, rows).mapToObj(Integer::toString).toList();
-    assertThat(answers).as("the order of loading").isEqualTo(List.of(loaded, loaded));
+    assertThat(answers).isEqualTo(List.of(loaded, loaded));
   }
 }

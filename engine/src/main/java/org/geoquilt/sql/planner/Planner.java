@@ -206,11 +206,13 @@ public final class Planner {
         queries.bindings().bind(Statement.OverRows.NAME, over.columns(), over.rows());
         yield dispatch(over.statement(), queries);
       }
-      case Statement.Insert insert -> new DmlPlanner(queries).insert(insert);
+      case Statement.Insert insert ->
+          queries.bindings().storing(() -> new DmlPlanner(queries).insert(insert));
       case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
       case Statement.Update update -> new DmlPlanner(queries).update(update);
       case Statement.CreateTableAs create ->
-          QueryPlanner.renamed(queries.shown(create), create.columns());
+          QueryPlanner.renamed(
+              queries.bindings().storing(() -> queries.shown(create)), create.columns());
       case Statement.Query _, Statement.CopyTo _, Statement.Declare _ -> queries.shown(statement);
     };
   }

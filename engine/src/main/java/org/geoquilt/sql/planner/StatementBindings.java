@@ -24,6 +24,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -74,6 +75,7 @@ final class StatementBindings implements Bindings {
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
+  private boolean storesRows;
   private boolean hasAliasOfOid;
   private boolean aliasesAsText;
 
@@ -213,6 +215,26 @@ final class StatementBindings implements Bindings {
   @Override
   public boolean iterates() {
     return iterates;
+  }
+
+  /** Plans a query whose rows become those of a table. */
+  <T> T storing(Supplier<T> planning) {
+    storesRows = !access.rights().isRewriting();
+    try {
+      return planning.get();
+    } finally {
+      storesRows = false;
+    }
+  }
+
+  /** In a view, a whole query is either a step of a recursion or that of a refresh. */
+  @Override
+  public boolean mustHideOrderOf(Plan rows) {
+    return withRows
+        && (storesRows || viewDepth > 0)
+        && ReferencedTables.of(rows).stream()
+            .flatMap(id -> environment.snapshot().table(id).stream())
+            .anyMatch(table -> Column.tiledAmong(table.columns()) >= 0);
   }
 
   /** False if the statement is only being described. */

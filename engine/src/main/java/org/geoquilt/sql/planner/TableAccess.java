@@ -9,8 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Authority;
@@ -32,11 +30,9 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.translator.Bindings;
-import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ColumnUses;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.ColumnNames;
-import org.geoquilt.sql.tree.TableName;
 
 /**
  * Checks the privileges of one query on its tables and views, and gives it only the rows that it
@@ -428,7 +424,9 @@ final class TableAccess {
       if (!ofView.hasConcealedTable() || readerOf(view).equals(rights.role())) {
         return Bindings.Barrier.NONE;
       }
-      if (past.isPresent() && ofView.hasChangedRelation() && !readsOneTableRowByRow(query)) {
+      if (past.isPresent()
+          && ofView.hasChangedRelation()
+          && !ViewLineage.readsOneTableRowByRow(query)) {
         throw past.get()
             .denied("Its tables have changed since, so it might show what it hides today.");
       }
@@ -439,43 +437,14 @@ final class TableAccess {
                   .map(Table::oid)
                   .toList());
       // A table that is mentioned twice stays in the list, since only one mention may be shown.
-      tablesWithPlacesShown(query).forEach(placed::remove);
+      List<Integer> ids = view.columnIds().ids();
+      ViewLineage.tablesWithPlacesShown(
+              query,
+              at ->
+                  at < ids.size()
+                      && authority().has(Privilege.SELECT, rights.current(view), ids.get(at)))
+          .forEach(placed::remove);
       return placed.isEmpty() ? Bindings.Barrier.ROWS : Bindings.Barrier.ROWS_AND_ORDER;
     };
-  }
-
-  private static boolean readsOneTableRowByRow(ViewQuery view) {
-    StatementBindings bindings = (StatementBindings) view.bindings();
-    return view.rowByRowSource()
-        .filter(source -> bindings.stored(source).isPresent())
-        .filter(
-            source -> bindings.view(source).map(TableAccess::readsOneTableRowByRow).orElse(true))
-        .isPresent();
-  }
-
-  /** Returns the oids of the tables whose tiled column is, unchanged, a column of the view. */
-  private static Set<Long> tablesWithPlacesShown(ViewQuery view) {
-    return IntStream.range(0, view.names().size())
-        .boxed()
-        .flatMap(column -> tableTiledBy(view, column).stream())
-        .collect(Collectors.toSet());
-  }
-
-  private static Optional<Long> tableTiledBy(ViewQuery view, int column) {
-    if (column >= view.names().size()
-        || !(ColumnLineage.of(view.root(), column)
-            instanceof ColumnLineage.Read(TableName name, int index))) {
-      return Optional.empty();
-    }
-    StatementBindings bindings = (StatementBindings) view.bindings();
-    Optional<ViewQuery> inner = bindings.view(name);
-    return inner.isPresent()
-        ? tableTiledBy(inner.get(), index)
-        : bindings
-            .stored(name)
-            .filter(
-                bound ->
-                    bound.positions().indexOf(Column.tiledAmong(bound.table().columns())) == index)
-            .map(bound -> bound.table().oid());
   }
 }

@@ -44,6 +44,12 @@ public interface Bindings {
     ROWS_AND_ORDER
   }
 
+  /**
+   * Whether the rows of a whole query must be sorted by their logical order. So it is if they will
+   * be numbered as they come, and would otherwise come in the order of some table's places.
+   */
+  boolean mustHideOrderOf(Plan rows);
+
   /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
   boolean iterates();
 

@@ -52,23 +52,30 @@ public record RelationTranslator(
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
   public Plan result(RelNode node) {
-    return typed(node, promise(node) == OrderPromise.NEEDS_SORT).sorted();
+    Plan rows = typed(node, promise(node) == OrderPromise.NEEDS_SORT).sorted();
+    return bindings.mustHideOrderOf(rows) ? RowScope.typed(untyped(node, true)) : rows;
   }
 
   /** If the result is a Project, its literals may still be of unknown type. */
   public Plan untyped(RelNode node) {
+    return untyped(node, false);
+  }
+
+  private Plan untyped(RelNode node, boolean sorted) {
     if (node instanceof LogicalProject project
         && project.getInput() instanceof LogicalSort sort
         && project.getProjects().stream().allMatch(RexInputRef.class::isInstance)) {
       // Such a projection drops the sort keys that are not in the select list.
-      Project top = asProject(untyped(sort));
+      Project top = asProject(untyped(sort, sorted));
       return PlanBuilder.project(
           top.input(),
           project.getProjects().stream()
               .map(item -> top.expressions().get(((RexInputRef) item).getIndex()))
               .toList());
     }
-    return translate(node, false).plan();
+    return sorted
+        ? SortTranslator.inLogicalOrder(repeatableIf(true), node)
+        : translate(node, false).plan();
   }
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */
@@ -77,6 +84,9 @@ public record RelationTranslator(
         ValuesTranslator.isOne(node)
             ? values((LogicalProject) node).converted(conversion)
             : convert(untyped(node), conversion);
+    if (bindings.mustHideOrderOf(rows) && !ValuesTranslator.isOne(node)) {
+      rows = convert(untyped(node, true), conversion);
+    }
     List<Type> types = rows.types();
     for (int column = 0; column < node.getRowType().getFieldCount(); column++) {
       bounds.checkStored(node, column, types.get(column));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rex.RexNode;
@@ -31,6 +32,19 @@ import org.geoquilt.sql.tree.CallMeaning;
 
 /** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
 record SortTranslator(RelationTranslator relations, LogicalSort node) {
+  /** Returns a query's rows as if it ended in an ORDER BY of its whole logical order. */
+  static Plan inLogicalOrder(RelationTranslator relations, RelNode query) {
+    OrderedPlan untyped = relations.translate(query, true);
+    OrderedPlan rows = untyped.typed();
+    boolean isSorted =
+        rows.order().isEmpty()
+            || (query instanceof LogicalSort sort
+                && !sort.getCollation().getFieldCollations().isEmpty());
+    return PlanBuilder.project(
+        isSorted ? rows.plan() : sorted(query, rows.plan(), rows.order(), Long.MAX_VALUE),
+        withLiterals(untyped, rows.columns(), List.of()));
+  }
+
   OrderedPlan translate(boolean ordered) {
     long offset = amount(node.offset, "OFFSET", 0);
     long count = amount(node.fetch, "LIMIT", Long.MAX_VALUE);
@@ -45,7 +59,9 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     Plan plan =
-        sorts ? sorted(input.plan(), order, LongMath.saturatedAdd(offset, count)) : input.plan();
+        sorts
+            ? sorted(node.getInput(), input.plan(), order, LongMath.saturatedAdd(offset, count))
+            : input.plan();
     if (limited && offset == 0 && plan instanceof Project && Determinism.callsSequences(plan)) {
       // In a correlated subquery a limit becomes a filter, whose dropped rows must draw nothing.
       plan = plan.mapInputs(rows -> new Limit(rows, 0, count));
@@ -55,14 +71,14 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
       plan = new Fence(plan);
     }
     return OrderedPlan.project(
-        plan, withLiterals(untyped, input.columns()), ordered ? order : List.of());
+        plan, withLiterals(untyped, input.columns(), keys()), ordered ? order : List.of());
   }
 
   /**
    * PostgreSQL calls the sequence functions of a select list after the sort, unless they are keys.
    */
-  private Plan sorted(Plan rows, List<SortKey> order, long limit) {
-    if (!(rows instanceof Project(Plan source, List<Expr> items) && listCallsSequences())) {
+  private static Plan sorted(RelNode list, Plan rows, List<SortKey> order, long limit) {
+    if (!(rows instanceof Project(Plan source, List<Expr> items) && callsSequences(list))) {
       return new Sort(rows, order, limit);
     }
     List<Integer> keys = order.stream().map(SortKey::column).distinct().toList();
@@ -78,8 +94,8 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         later);
   }
 
-  private boolean listCallsSequences() {
-    return node.getInput() instanceof LogicalProject list
+  private static boolean callsSequences(RelNode node) {
+    return node instanceof LogicalProject list
         && !OpaqueCalls.find(
                 list.getProjects(),
                 meaning ->
@@ -89,7 +105,8 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
   }
 
   /** A literal that is no sort key is left without a type, for INSERT to give it its column's. */
-  private List<Expr> withLiterals(OrderedPlan untyped, List<Expr> columns) {
+  private static List<Expr> withLiterals(
+      OrderedPlan untyped, List<Expr> columns, List<SortKey> keys) {
     List<Expr> values = new ArrayList<>(columns);
     if (untyped.plan() instanceof Project project) {
       for (int column = 0; column < values.size(); column++) {
@@ -98,7 +115,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
           values.set(column, literal);
         }
       }
-      keys().forEach(key -> values.set(key.column(), columns.get(key.column())));
+      keys.forEach(key -> values.set(key.column(), columns.get(key.column())));
     }
     return values;
   }

@@ -56,7 +56,8 @@ public record ViewQuery(
       case NONE -> rows;
       case ROWS -> rows.with(Fence.securityBarrier(rows.plan(), List.of()));
       case ROWS_AND_ORDER -> {
-        OrderedPlan keyed = ordered ? rows : rows(user, true);
+        // A LIMIT in the view must not take the rows that come first by place either.
+        OrderedPlan keyed = rows(user.repeatableIf(true), true);
         yield OrderedPlan.project(
             Fence.securityBarrier(keyed.plan(), keyed.order()),
             keyed.columns(),

@@ -132,10 +132,9 @@ final class WriteExecution {
         || (numbering.fillsColumns() && !numbering.canFollowTasks(rules.constraints()))) {
       return throughGateway((_, _) -> {});
     }
-    OptionalLong rows = isSorted() ? OptionalLong.empty() : ifFew();
+    OptionalLong rows = ifFew();
     if (rows.isEmpty()) {
-      double expected = new CardinalityEstimator(request.snapshot()).rows(request.plan());
-      idRange = RowIds.rangeFor(expected / Math.max(1, load.workers().size()));
+      idRange = RowIds.rangeFor(expectedRows() / Math.max(1, load.workers().size()));
     }
     for (int attempt = 0; attempt < ATTEMPTS && rows.isEmpty(); attempt++) {
       Optional<Route> route = route();
@@ -170,6 +169,10 @@ final class WriteExecution {
     }
   }
 
+  private double expectedRows() {
+    return new CardinalityEstimator(request.snapshot()).rows(request.plan());
+  }
+
   private boolean isSorted() {
     return changes.kind() == RowChanges.Kind.INSERT && WritePlacement.isSorted(changes.plan());
   }
@@ -198,12 +201,16 @@ final class WriteExecution {
 
   /**
    * It is not tried where finding too many rows would cost as much as finding all, unless all rows
-   * of the table would then have to be locked.
+   * of the table would then have to be locked, or it is a sort that should give few.
    */
   private OptionalLong ifFew() {
     long few = Long.parseLong(context.setting(Setting.SMALL_WRITE));
     boolean mustSeeIds = changes.removes() && !Determinism.isRepeatable(changes.selection());
-    if (few == 0 || (!changes.keepsOrder() && !mustSeeIds && WritePlacement.blocks(distributed))) {
+    boolean mayBeWasted =
+        isSorted()
+            ? expectedRows() > few
+            : !changes.keepsOrder() && !mustSeeIds && WritePlacement.blocks(distributed);
+    if (few == 0 || mayBeWasted) {
       return OptionalLong.empty();
     }
     long each = Math.max(few / Math.max(1, load.workers().size()), Math.min(few, ROWS_OF_ANY_TASK));
