@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Index;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -33,7 +34,7 @@ public record CommittedStates(Snapshot pinned, Snapshot latest) {
   /**
    * Returns the object with the rights that others have given it since, if they have changed them.
    */
-  CatalogObject withLatestRights(CatalogObject seen) {
+  public CatalogObject withLatestRights(CatalogObject seen) {
     Optional<CatalogObject> now = now(seen);
     if (!differ() || now.isEmpty()) {
       return seen;
@@ -60,6 +61,19 @@ public record CommittedStates(Snapshot pinned, Snapshot latest) {
         && !then(seen)
             .map(CommittedStates::meaning)
             .equals(now(seen).map(CommittedStates::meaning));
+  }
+
+  /** Whether two states of a view or function have one text, and read with one role's rights. */
+  static boolean showSameRows(CatalogObject one, CatalogObject other) {
+    return meaning(one).equals(meaning(other)) && lenderOf(one).equals(lenderOf(other));
+  }
+
+  private static Optional<String> lenderOf(CatalogObject text) {
+    return Optional.of(text.owningRole())
+        .filter(
+            _ ->
+                text instanceof Table
+                    && !text.protection().has(Protection.Option.SECURITY_INVOKER));
   }
 
   private static Object meaning(CatalogObject object) {

@@ -118,16 +118,21 @@ final class SnapshotRights {
     CommittedStates states = states().orElse(null);
     List<Policy> policies = rights.current(table).protection().policies();
     if (states != null && !policies.equals(table.protection().policies())) {
-      checkNotRedefined(table);
+      checkUnchanged(table);
       policies.stream()
           .flatMap(policy -> policy.sources().stream())
           .flatMap(source -> states.pinned().namespace().relation(source.oid()).stream())
-          .forEach(this::checkNotRedefined);
+          .forEach(this::checkUnchanged);
     }
   }
 
   /** A view or a function may have been replaced in order to hide what its old text shows. */
   void checkNotRedefined(Relation relation) {
+    rights.noteRelianceOn(relation);
+    checkUnchanged(relation);
+  }
+
+  private void checkUnchanged(Relation relation) {
     if (states()
         .filter(states -> !states.isDropped(relation) && states.isRedefined(relation))
         .isPresent()) {

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
@@ -18,6 +19,7 @@ import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
@@ -66,6 +68,10 @@ public final class StatementRights {
   private final Source source;
   private final Map<Need, CatalogObject> needs = new ConcurrentHashMap<>();
   private final Map<Need, PolicyConditions> filters = new ConcurrentHashMap<>();
+
+  /** The views and functions that may hide something from it, as they were when it was planned. */
+  private final Map<Long, CatalogObject> trusted = new ConcurrentHashMap<>();
+
   private final Set<Long> auditedReads = new HashSet<>();
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
@@ -254,13 +260,43 @@ public final class StatementRights {
     conditions.forEach(condition -> condition.accept(authority()));
     CommittedStates since =
         new CommittedStates(states().map(CommittedStates::latest).orElse(latest), latest);
-    needs.forEach(
-        (need, object) ->
-            check(
-                need,
-                since.isDropped(object)
-                    ? atItsEnd(object, latest)
-                    : since.withLatestRights(object)));
+    UnaryOperator<CatalogObject> now =
+        object ->
+            since.isDropped(object) ? atItsEnd(object, latest) : since.withLatestRights(object);
+    needs.forEach((need, object) -> check(need, now.apply(object)));
+
+    if (!trusted.isEmpty()
+        && !filters.keySet().stream()
+            .map(needs::get)
+            .map(now)
+            .allMatch(table -> seesAllOf((Table) table, latest))) {
+      trusted.values().forEach(text -> checkUnchanged(text, since));
+    }
+  }
+
+  private boolean seesAllOf(Table table, Snapshot latest) {
+    return latest
+        .namespace()
+        .schema(table.schema())
+        .filter(schema -> authority().canReadAll(table, schema))
+        .isPresent();
+  }
+
+  /** Says that a view or function decides what the statement sees of rows that are not its own. */
+  void noteRelianceOn(Relation text) {
+    trusted.put(text.oid(), text);
+  }
+
+  private void checkUnchanged(CatalogObject text, CommittedStates since) {
+    Optional<CatalogObject> then = since.then(text);
+    if (then.isPresent()
+        && !CommittedStates.showSameRows(
+            then.get(), since.now(text).orElseGet(() -> atItsEnd(text, since.latest())))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s: it has been changed since the query began"
+              .formatted(Authority.describe(text)));
+    }
   }
 
   /**
@@ -302,6 +338,7 @@ public final class StatementRights {
   public void adopt(StatementRights other) {
     needs.putAll(other.needs);
     filters.putAll(other.filters);
+    trusted.putAll(other.trusted);
     conditions.addAll(other.conditions);
     auditedReads.addAll(other.auditedReads);
     conceals |= other.conceals;
