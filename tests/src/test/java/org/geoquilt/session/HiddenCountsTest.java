@@ -23,6 +23,7 @@ class HiddenCountsTest extends RightsFixture {
     administrator.run("INSERT INTO nests SELECT g, 'eagle', true FROM generate_series(1, 7) g");
     administrator.run("SET geoquilt.load_label = 'open'");
     administrator.run("INSERT INTO ponds SELECT generate_series(1, 5)");
+    leo.run("SET geoquilt.load_label = 'own'");
     leo.run("INSERT INTO nests SELECT g, 'crow', false FROM generate_series(1, 6) g");
 
     String counts = "SELECT rows FROM system.loads WHERE rows BETWEEN 5 AND 7";

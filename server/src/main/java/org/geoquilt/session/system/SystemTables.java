@@ -16,6 +16,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.cluster.health.SlowStart;
 import org.geoquilt.cluster.health.WorkerStatus;
@@ -144,12 +145,28 @@ public record SystemTables(
         names.put(
             table.oid(), new ListedName(namespace.schemaOf(table).name(), table.name()).text());
       }
-      return services.catalog().loads().stream().map(load -> load(load, names));
+      Authority authority = reader.get();
+      boolean readsAll = Disclosure.canSeeLayout(authority, pin::snapshot);
+      return services.catalog().loads().stream()
+          .map(load -> load(load, names, readsAll || mayCount(authority, load, namespace)));
     }
   }
 
+  /** The rows of another's load would count hidden ones, unless its tables are known to be open. */
+  private boolean mayCount(Authority reader, LoadRecord load, Namespace namespace) {
+    return (access.name().equals(load.user()) && reader.equals(access.authority()))
+        || (!load.tables().isEmpty()
+            && load.tables().stream()
+                .allMatch(
+                    oid ->
+                        namespace
+                            .table(oid)
+                            .filter(table -> reader.canReadAll(table, namespace.schemaOf(table)))
+                            .isPresent()));
+  }
+
   /** A load's tables are shown by their present names, without those that have been dropped. */
-  private static Object[] load(LoadRecord load, Map<Long, String> names) {
+  private static Object[] load(LoadRecord load, Map<Long, String> names, boolean counted) {
     if (load.state() == LoadRecord.State.RUNNING) {
       return row(load.label(), word(load.state()), null, null, null, null, null);
     }
@@ -158,7 +175,7 @@ public record SystemTables(
         load.label(),
         word(load.state()),
         load.version(),
-        load.rows() == LoadRecord.UNKNOWN_ROWS ? null : load.rows(),
+        !counted || load.rows() == LoadRecord.UNKNOWN_ROWS ? null : load.rows(),
         load.user(),
         load.digest(),
         tables);
