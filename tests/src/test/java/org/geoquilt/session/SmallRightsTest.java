@@ -87,4 +87,16 @@ class SmallRightsTest extends RightsFixture {
           .isEqualTo(Map.of("LOGIN", times, "SELECT", times));
     }
   }
+
+  @Test
+  void testRevokeOnASequenceGovernsAnOlderTransaction() throws SQLException {
+    administrator.run("CREATE SEQUENCE tags; GRANT ALL ON tags TO ann");
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT nextval('tags'); SAVEPOINT s");
+
+    administrator.run("REVOKE ALL ON tags FROM ann");
+
+    assertDenied(ann, "SELECT nextval('tags')");
+    ann.run("ROLLBACK TO s");
+    assertDenied(ann, "SELECT setval('tags', 1)");
+  }
 }

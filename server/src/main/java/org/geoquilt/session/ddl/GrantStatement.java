@@ -19,6 +19,7 @@ import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
@@ -30,6 +31,8 @@ import org.geoquilt.sql.tree.TableName;
 
 /** One GRANT, REVOKE or ALTER DEFAULT PRIVILEGES, made with the rights of this authority. */
 record GrantStatement(RightsEditor editor, RightsChange.Privileges change, Authority authority) {
+  private static final int SHARE_OF_DEFAULTS = 4096;
+
   void run() {
     List<String> grantees = editor.grantees(change.grantees());
     if (change.grants() && change.grantOption() && grantees.contains(Grant.PUBLIC)) {
@@ -204,12 +207,29 @@ record GrantStatement(RightsEditor editor, RightsChange.Privileges change, Autho
         }
       }
     }
-    editor.store(
-        schema,
-        schema
-            .protection()
-            .withDefaults(
-                Stream.concat(meant.get(false).stream(), grants.stream().map(asDefault)).toList()));
+    List<DefaultGrant> defaults =
+        Stream.concat(meant.get(false).stream(), grants.stream().map(asDefault)).toList();
+    if (change.grants() && !authority.holds(Role.LOADER) && !authority.owns(schema)) {
+      checkShare(schema, defaults);
+    }
+    editor.store(schema, schema.protection().withDefaults(defaults));
+  }
+
+  /** Anybody may store defaults with any schema, and must leave room there for others' grants. */
+  private void checkShare(Schema schema, List<DefaultGrant> defaults) {
+    List<DefaultGrant> own =
+        defaults.stream()
+            .filter(each -> editor.access().roles().canBecome(authority.name(), each.creator()))
+            .toList();
+    if (Protection.INITIAL.withDefaults(own).size() > SHARE_OF_DEFAULTS
+        || Protection.INITIAL.withDefaults(defaults).size() > RightsEditor.MAX_SIZE / 2) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "default privileges in another's schema \"%s\" can have %d characters for one user and %d in all"
+              .formatted(schema.name(), SHARE_OF_DEFAULTS, RightsEditor.MAX_SIZE / 2),
+          "Grant to groups in place of single users.",
+          null);
+    }
   }
 
   private static SqlException invalid(String message) {

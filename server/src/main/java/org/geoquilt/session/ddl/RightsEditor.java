@@ -23,7 +23,7 @@ record RightsEditor(StatementContext context, Load load, RelationNames names) {
   /**
    * A table's protection is written again with each commit to that table, so it must stay small.
    */
-  private static final int MAX_SIZE = 1 << 16;
+  static final int MAX_SIZE = 1 << 16;
 
   Namespace namespace() {
     return context.snapshot().namespace();

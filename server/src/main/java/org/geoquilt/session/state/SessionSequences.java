@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.NumberRun;
@@ -15,6 +16,7 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.SequencePosition;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -23,12 +25,12 @@ import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SequenceCounters;
-import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.operator.write.GivenValues;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.security.Secrets;
+import org.geoquilt.sql.planner.CommittedStates;
 
 /**
  * One session's calls of {@code nextval} and {@code setval}, and what {@code currval} and {@code
@@ -60,7 +62,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   private Namespace namespace;
 
   /** The latest definitions, once a statement on an older snapshot has needed them. */
-  private Namespace latest;
+  private Snapshot latest;
 
   public SessionSequences(Catalog catalog) {
     this.catalog = catalog;
@@ -120,12 +122,14 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
             .isEmpty()) {
       return own;
     }
+    return latest().namespace().sequence(oid).orElse(own);
+  }
+
+  private Snapshot latest() {
     if (latest == null) {
-      try (SnapshotPin pin = catalog.pin()) {
-        latest = pin.snapshot().namespace();
-      }
+      latest = transaction.access().latest();
     }
-    return latest.sequence(oid).orElse(own);
+    return latest;
   }
 
   /** Returns the sequence as the statement's snapshot has it, without the transaction's changes. */
@@ -163,15 +167,28 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
         .ownedBy()
         .filter(Sequence.OwnedBy::identity)
         .flatMap(column -> namespace.table(column.table()))
-        .filter(table -> authority.has(Privilege.INSERT, table, Authority.ANY_COLUMN))
+        .filter(
+            table -> authority.has(Privilege.INSERT, withLatestRights(table), Authority.ANY_COLUMN))
         .isPresent();
   }
 
   private void checkHasEither(Privilege one, Privilege other, Sequence sequence) {
-    Authority authority = transaction.access().authority();
-    if (!authority.has(one, sequence)) {
-      authority.checkHas(other, sequence, Grant.WHOLE);
+    if (!has(one, sequence) && !has(other, sequence)) {
+      throw Authority.denied(sequence);
     }
+  }
+
+  private boolean has(Privilege privilege, Sequence sequence) {
+    return transaction.access().authority().has(privilege, withLatestRights(sequence));
+  }
+
+  /** An older snapshot must not keep a revoked privilege alive. */
+  private CatalogObject withLatestRights(CatalogObject object) {
+    return transaction
+        .pin()
+        .filter(_ -> transaction.isRepeatable())
+        .map(pin -> new CommittedStates(pin.snapshot(), latest()).withLatestRights(object))
+        .orElse(object);
   }
 
   private void remember(long sequence, long number) {
@@ -213,7 +230,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
     if (lastDrawn == null || namespace.sequence(lastDrawn).isEmpty()) {
       throw undefined("lastval");
     }
-    return currentValues.get(lastDrawn);
+    return currval(lastDrawn);
   }
 
   private static SqlException undefined(String what) {
@@ -223,7 +240,10 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   @Override
   public synchronized long setval(long oid, long value, boolean called) {
-    transaction.access().authority().checkHas(Privilege.UPDATE, require(oid), Grant.WHOLE);
+    transaction
+        .access()
+        .authority()
+        .checkHas(Privilege.UPDATE, withLatestRights(require(oid)), Grant.WHOLE);
     Sequence sequence = current(oid);
     SequenceOptions options = sequence.options();
     if (!options.contains(value)) {
@@ -307,7 +327,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
       oid = SequenceCalls.sequenceOf(call).getAsLong();
     }
     return currentValues.containsKey(oid) && namespace.sequence(oid).isPresent()
-        ? new Expr.Constant(currentValues.get(oid), Type.BIGINT)
+        ? new Expr.Constant(currval(oid), Type.BIGINT)
         : new Expr.Call(
             call.function(),
             call.arguments().stream().map(this::withCurrentValues).toList(),
