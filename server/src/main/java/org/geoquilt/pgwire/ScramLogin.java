@@ -34,6 +34,7 @@ final class ScramLogin {
       PreAuthConnections.PendingLogin stay)
       throws IOException {
     Catalog catalog = services.catalog();
+    stay.identify(name);
     writer.offerMechanisms(ScramExchange.mechanisms(channel));
     FrontendMessage first = response(input);
     LoginClaim claim = stay.untimed(() -> LoginClaim.of(catalog, name));

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -12,12 +13,14 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Admission control with fair eviction: the connections that have not yet logged in. None stays for
  * long, however it spreads out its bytes. When there is no room, a newcomer is never turned away:
  * the oldest connection from the most crowded origin ends instead, so a flood pushes out only
- * itself.
+ * itself. If most of that origin's connections name one user, or none, it is the oldest of those,
+ * which spares other users behind the same address.
  *
  * <p>Time is counted in ticks, each of which sets off the next. So a pause of this process costs a
  * client one tick at most.
@@ -36,6 +39,7 @@ public final class PreAuthConnections {
     private final Runnable eviction;
     private Future<?> nextTick;
     private int ticksLeft = TICKS;
+    private volatile String user = "";
     private volatile boolean clockStopped;
     private volatile boolean heldUp;
 
@@ -62,6 +66,11 @@ public final class PreAuthConnections {
           scheduleTick();
         }
       }
+    }
+
+    /** Says which user the client claims to be. */
+    public void identify(String claimed) {
+      user = claimed;
     }
 
     /** Does work of our own, which must have its own limit, without counting the time. */
@@ -98,12 +107,22 @@ public final class PreAuthConnections {
   /** The eviction must not block. It runs at most once, and never after the place was given up. */
   public synchronized PendingLogin enter(Object origin, Runnable eviction) {
     if (size == capacity) {
-      end(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size)).getFirst(), true);
+      end(
+          victimAmong(Collections.max(byOrigin.values(), Comparator.comparingInt(Set::size))),
+          true);
     }
     PendingLogin login = new PendingLogin(origin, eviction);
     byOrigin.computeIfAbsent(origin, _ -> new LinkedHashSet<>()).add(login);
     size++;
     return login;
+  }
+
+  private static PendingLogin victimAmong(SequencedSet<PendingLogin> crowd) {
+    return crowd.stream().collect(Collectors.groupingBy(login -> login.user)).values().stream()
+        .filter(alike -> 2 * alike.size() > crowd.size())
+        .map(List::getFirst)
+        .findAny()
+        .orElse(crowd.getFirst());
   }
 
   private synchronized boolean end(PendingLogin login, boolean byForce) {

@@ -39,4 +39,15 @@ class PreAuthConnectionsTest {
     assertThat(login.wasHeldUp()).isTrue();
     evicted.await();
   }
+
+  @Test
+  void testSilentFloodSparesALoginFromItsOwnAddress() {
+    PreAuthConnections preAuth = new PreAuthConnections(4, Duration.ofHours(1));
+    List<Integer> evicted = new ArrayList<>();
+    preAuth.enter("office", () -> evicted.add(0)).identify("ann");
+
+    IntStream.rangeClosed(1, 6).forEach(k -> preAuth.enter("office", () -> evicted.add(k)));
+
+    assertThat(evicted).containsExactly(1, 2, 3);
+  }
 }
