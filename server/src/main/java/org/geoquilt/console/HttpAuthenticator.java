@@ -62,10 +62,10 @@ final class HttpAuthenticator {
     try {
       claim = LoginClaim.of(catalog, parts[0]);
       proved = parts.length == 2 && matchesInTurn(claim.user(), parts[1]);
+      claim.audit(catalog, from, proved);
     } finally {
       waiting.leave(from);
     }
-    claim.audit(catalog, from, proved);
     throttle.settle(from, parts[0], proved);
     if (!proved) {
       throw claim.refusal();

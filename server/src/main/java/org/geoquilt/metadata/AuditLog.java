@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,14 +24,15 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
  * The records of {@code system.audit}. A change stores its records as a <em>batch</em> in the very
- * transaction of the metadata store that commits it. Logins and reads commit nothing, so a gateway
- * gathers them and stores a batch every few seconds. The controller moves batches into numbered
- * <em>pages</em> of one kind each, and thins those out by {@link AuditShares}. Thread-safe.
+ * transaction of the metadata store that commits it. Logins and reads commit nothing, so {@link
+ * AuditWriter} stores their batches. The controller moves batches into numbered <em>pages</em> of
+ * one kind each, and thins those out by {@link AuditShares}. Thread-safe.
  */
 public final class AuditLog {
-  /** A gateway that crashes loses the records of logins and reads from so long before. */
+  /** So often does a gateway try again to store records that the catalog did not take. */
   public static final Duration FLUSH_PAUSE = Duration.ofSeconds(3);
 
+  private static final Duration READ_WAIT = Duration.ofSeconds(30);
   private static final String BATCH = "audit-batch-";
   private static final String PAGE = "audit-page-";
   private static final int PAGE_BYTES = 64 << 10;
@@ -44,13 +48,13 @@ public final class AuditLog {
   private static final int LISTING_CHARACTERS = 8000;
 
   private static final int BATCHES_A_MOVE = 500;
-  private static final int MAX_UNSAVED = 10_000;
 
   private final CatalogEntries entries;
-  private final Map<Object, AuditEvent> unsaved = new LinkedHashMap<>();
+  private final AuditWriter writer;
 
   AuditLog(CatalogEntries entries) {
     this.entries = entries;
+    writer = new AuditWriter(entries);
   }
 
   /** Returns the step that stores the records, or no step if there are none. */
@@ -126,31 +130,36 @@ public final class AuditLog {
         });
   }
 
-  /** Keeps the record of a login or a read until the next {@link #flush}. */
-  public synchronized void note(AuditEvent event) {
-    AuditEvent kept = unsaved.size() < MAX_UNSAVED ? event : event.abridged();
-    unsaved.merge(kept.foldingKey(), kept, AuditEvent::plus);
-  }
-
   /**
-   * Stores what has been noted. If that may have failed, the records are kept for the next call.
+   * Stores the record of a login or a read, and waits so long for that. If it returns false, the
+   * record is stored once the catalog answers.
    */
-  public void flush() {
-    List<AuditEvent> events = takeUnsaved();
-    boolean saved = false;
+  public boolean record(AuditEvent event, Duration limit) {
     try {
-      saved = events.isEmpty() || entries.apply(store(events));
-    } finally {
-      if (!saved) {
-        events.forEach(this::note);
+      Uninterruptibles.getUninterruptibly(writer.add(event), limit);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof SqlException) {
+        return false;
       }
+      throw new IllegalStateException(failure);
     }
   }
 
-  private synchronized List<AuditEvent> takeUnsaved() {
-    List<AuditEvent> events = List.copyOf(unsaved.values());
-    unsaved.clear();
-    return events;
+  /** Stores the record of a read, which must not go on if this fails with 58000. */
+  public void note(AuditEvent read) {
+    if (!record(read, READ_WAIT)) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "the read of " + read.object() + " cannot be audited: the catalog cannot be reached");
+    }
+  }
+
+  /** Stores the records that {@link #record} could not. */
+  public void flush() {
+    writer.flush();
   }
 
   /** Returns the records, oldest first, with those of every change that ended before this call. */

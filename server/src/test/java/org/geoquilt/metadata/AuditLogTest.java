@@ -2,6 +2,8 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -87,5 +89,23 @@ class AuditLogTest {
             .toList());
     assertThat(log.all()).hasSizeLessThan(200);
     assertThat(total()).isEqualTo(10_000);
+  }
+
+  @Test
+  void testReadWhoseAnswerIsLostCountsOnce() {
+    MemoryEnsemble.Client gateway = ensemble.connect();
+    AuditLog reader = new Catalog(gateway).audit();
+    Iterator<MemoryEnsemble.Fault> faults =
+        List.of(MemoryEnsemble.Fault.LOSE_ANSWER, MemoryEnsemble.Fault.UNREACHABLE).iterator();
+    gateway.setFaults(() -> faults.hasNext() ? faults.next() : MemoryEnsemble.Fault.NONE);
+    AuditEvent read = event(AuditEvent.Kind.READ, "nests", "");
+
+    assertThat(reader.record(read, Duration.ofHours(1))).isTrue();
+    log.archive();
+    assertThat(reader.record(read, Duration.ofHours(1))).isFalse();
+    assertThat(total()).isEqualTo(1);
+
+    reader.flush();
+    assertThat(total()).isEqualTo(2);
   }
 }

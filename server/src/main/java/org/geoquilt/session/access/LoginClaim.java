@@ -1,6 +1,7 @@
 package org.geoquilt.session.access;
 
 import java.net.InetAddress;
+import java.time.Duration;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
@@ -14,6 +15,9 @@ import org.geoquilt.security.User;
  * @param current whether the copy has every change that ended before the login began
  */
 public record LoginClaim(String name, User user, boolean current) {
+  /** A login goes on without its record after so long, since an operator must get in to help. */
+  private static final Duration AUDIT_WAIT = Duration.ofSeconds(2);
+
   public static LoginClaim of(Catalog catalog, String name) {
     boolean current = catalog.users().refreshIfPossible();
     return new LoginClaim(name, catalog.users().known().claimedBy(name), current);
@@ -43,13 +47,14 @@ public record LoginClaim(String name, User user, boolean current) {
     String known = catalog.users().roles().exists(name) ? name : "";
     catalog
         .audit()
-        .note(
+        .record(
             AuditEvent.of(
                 AuditEvent.Kind.LOGIN,
                 known,
                 known,
                 proved ? "LOGIN" : "FAILED LOGIN",
                 "",
-                from.getHostAddress()));
+                from.getHostAddress()),
+            current ? AUDIT_WAIT : Duration.ZERO);
   }
 }
