@@ -8,8 +8,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * A row security policy of a table. Its conditions are SQL. They always have the present names of
- * the table and its columns, and name other relations as a view does.
+ * A row security policy of a table. Its conditions are SQL. Once stored, they have ids in place of
+ * the table's own columns (see {@code PolicyColumns}), and name other relations as a view does.
  *
  * @param permissive false if it is restrictive
  * @param roles those to which it applies, or {@link Grant#PUBLIC}

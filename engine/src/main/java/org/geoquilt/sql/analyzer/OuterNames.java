@@ -72,6 +72,26 @@ record OuterNames(SqlValidatorScope scope, NodeFactory nodes) {
     return OuterColumn.of(found.getFirst(), column);
   }
 
+  /** Tells {@link NodeFactory#mentions} which table a name means, in this query or around it. */
+  void noteMention(SqlIdentifier name) {
+    if (!nodes.mentions().isRecorded(name)) {
+      return;
+    }
+    boolean isBareColumn = name.isSimple() && hasColumn(name);
+    boolean isColumn = isBareColumn || !(name.isSimple() || name.isStar());
+    Optional<SqlValidatorNamespace> meant =
+        isBareColumn
+            ? Optional.of(
+                nearest(relation -> relation.offers(name.getSimple())).getFirst().namespace)
+            : relation(shortened(name.names.getFirst()));
+    meant
+        .map(SqlValidatorNamespace::getTable)
+        .map(table -> table.getQualifiedName().getLast())
+        .ifPresent(
+            table ->
+                nodes.mentions().noteResolved(name, table, isColumn ? name.names.getLast() : null));
+  }
+
   /** The qualifier without its schema, unless a nearer relation has that alias. */
   String shortened(String qualifier) {
     String alias = TableName.ofKey(qualifier).name();

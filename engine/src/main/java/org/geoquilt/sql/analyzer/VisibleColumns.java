@@ -66,6 +66,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
     if (star.names.size() == 1) {
       return unqualified;
     }
+    outer.noteMention(star);
     String alias = outer.shortened(star.names.getFirst());
     if (!columnsOf(alias).isEmpty()) {
       return columnsOf(alias);
@@ -117,6 +118,7 @@ record VisibleColumns(List<Named> unqualified, List<Named> qualified, Set<String
 
     @Override
     public SqlNode visit(SqlIdentifier identifier) {
+      outer.noteMention(identifier);
       if (identifier.isStar() || namesRelation(identifier)) {
         return wholeRow(outer.shortened(identifier.names.getFirst()));
       }

@@ -3,6 +3,7 @@ package org.geoquilt.sql.parser;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -118,19 +119,21 @@ final class OperandGrammar {
     if (queries.calls().atCall()) {
       return queries.calls().call(false);
     }
+    int start = tokens.position();
     List<String> parts = new ArrayList<>(List.of(tokens.name()));
     while (tokens.accept(".")) {
       if (tokens.accept("*")) {
         nodes.noteAllColumns();
-        return NodeFactory.name(qualifier(parts)).plusStar();
+        SqlIdentifier star = NodeFactory.name(qualifier(parts)).plusStar();
+        return nodes.mentions().noteWritten(star, start, tokens.position());
       }
       parts.add(tokens.label());
     }
     nodes.columnPositions().add(tokens.position() - 1);
     String column = parts.removeLast();
-    return nodes.headed(
-        column,
-        parts.isEmpty() ? NodeFactory.name(column) : NodeFactory.name(qualifier(parts), column));
+    SqlIdentifier name =
+        parts.isEmpty() ? NodeFactory.name(column) : NodeFactory.name(qualifier(parts), column);
+    return nodes.headed(column, nodes.mentions().noteWritten(name, start, tokens.position()));
   }
 
   /** With a schema it means a table, and no relation that merely has such an alias. */

@@ -88,7 +88,7 @@ record QueryPlanner(
     return algebra;
   }
 
-  private Map<TableName, SourceTable> tablesOf(NodeFactory nodes) {
+  Map<TableName, SourceTable> tablesOf(NodeFactory nodes) {
     Map<TableName, SourceTable> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
       if (bindings.find(table)) {

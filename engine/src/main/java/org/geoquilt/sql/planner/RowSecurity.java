@@ -33,7 +33,7 @@ import org.geoquilt.sql.tree.TableName;
  */
 public final class RowSecurity {
   /** The name by which a policy's query reads the rows to be tested. No schema can have it. */
-  private static final TableName CANDIDATES = new TableName("pg_policy", "rows");
+  static final TableName CANDIDATES = new TableName("pg_policy", "rows");
 
   private RowSecurity() {}
 
@@ -75,7 +75,7 @@ public final class RowSecurity {
       for (Policy policy : authority.policiesFor(command, table)) {
         if (!clause.apply(policy).isEmpty()) {
           (policy.permissive() ? alternatives : terms)
-              .add("(" + currentText(policy, clause.apply(policy), namespace) + ")");
+              .add("(" + currentText(policy, clause.apply(policy), table, namespace) + ")");
         }
       }
       terms.add(alternatives.isEmpty() ? "false" : "(" + String.join(" OR ", alternatives) + ")");
@@ -84,22 +84,28 @@ public final class RowSecurity {
   }
 
   /** Returns one of a policy's conditions with today's names, as {@link ViewText#current} does. */
-  public static String currentText(Policy policy, String condition, Namespace namespace) {
-    if (policy.sources().isEmpty()) {
-      return condition;
-    }
-    if (lacksSource(policy, namespace)) {
+  public static String currentText(Policy policy, String stored, Table table, Namespace namespace) {
+    if (!fits(policy, table, namespace)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: policy \"%s\" reads a table that is newer than this transaction"
+          "could not serialize access: policy \"%s\" reads a table or column that is newer than this transaction"
               .formatted(policy.name()));
+    }
+    String condition = PolicyColumns.named(stored, table);
+    if (policy.sources().isEmpty()) {
+      return condition;
     }
     List<Token> query = Lexer.tokens(ViewText.current(policy.viewOf(condition), namespace));
     return Token.written(query.subList(1, query.size()));
   }
 
-  /** Whether the policy reads a relation that this namespace does not have. */
-  public static boolean lacksSource(Policy policy, Namespace namespace) {
+  /** Whether this state of the table and of the namespace has all that the policy reads. */
+  public static boolean fits(Policy policy, Table table, Namespace namespace) {
+    return !lacksSource(policy, namespace)
+        && table.columnIds().ids().containsAll(PolicyColumns.idsIn(policy));
+  }
+
+  static boolean lacksSource(Policy policy, Namespace namespace) {
     return policy.sources().stream().anyMatch(source -> namespace.relation(source.oid()).isEmpty());
   }
 

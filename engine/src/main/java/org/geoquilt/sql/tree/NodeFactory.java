@@ -50,6 +50,7 @@ public final class NodeFactory {
   private final Collations collations = new Collations();
   private final ParameterOrder parameters = new ParameterOrder();
   private final Literals literals = new Literals();
+  private final ColumnMentions mentions = new ColumnMentions();
   private int aliases;
   private boolean takesAllColumns;
 
@@ -115,6 +116,10 @@ public final class NodeFactory {
     boolean negated = tokens.accept("-");
     int position = tokens.position();
     return call(literals.written(tokens.next(), position, negated), List.of());
+  }
+
+  public ColumnMentions mentions() {
+    return mentions;
   }
 
   public Literals literals() {

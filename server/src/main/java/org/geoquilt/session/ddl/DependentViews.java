@@ -24,6 +24,7 @@ import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -115,7 +116,8 @@ record DependentViews(StatementContext context) {
       }
       for (Policy policy :
           user instanceof Table ? user.protection().policies() : List.<Policy>of()) {
-        if (policy.reads(table.oid()) && affected.test(policy.asView())) {
+        if (policy.reads(table.oid())
+            && affected.test(PolicyColumns.named(policy, (Table) user).asView())) {
           throw SqlException.unsupported(
               "this change of \"%s\" while policy \"%s\" of \"%s\" reads it"
                   .formatted(table.name(), policy.name(), user.name()));

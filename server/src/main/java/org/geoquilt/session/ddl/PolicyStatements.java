@@ -25,6 +25,7 @@ import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.TimeLiterals;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.RightsChange;
@@ -67,7 +68,7 @@ record PolicyStatements(RightsEditor editor) {
               bind(policy.mapConditions(text -> validated(text, table)), table, List.of()));
       case RightsChange.AlterPolicy alter -> {
         Policy old = find(alter.name(), table).orElseThrow(() -> missing(alter.name(), table));
-        policies.set(policies.indexOf(old), altered(old, alter, table));
+        policies.set(policies.indexOf(old), altered(PolicyColumns.named(old, table), alter, table));
       }
       case RightsChange.DropPolicy drop when ifExists && find(drop.name(), table).isEmpty() ->
           editor
@@ -159,14 +160,16 @@ record PolicyStatements(RightsEditor editor) {
       }
       sources.putIfAbsent(new TableName(source.schema(), source.name()), source);
     }
-    return new Policy(
-        policy.name(),
-        policy.command(),
-        policy.permissive(),
-        editor.grantees(policy.roles()),
-        policy.using(),
-        policy.check(),
-        List.copyOf(sources.values()));
+    Policy named =
+        new Policy(
+            policy.name(),
+            policy.command(),
+            policy.permissive(),
+            editor.grantees(policy.roles()),
+            policy.using(),
+            policy.check(),
+            List.copyOf(sources.values()));
+    return PolicyColumns.bind(named, table, editor.context());
   }
 
   /**

@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.PolicyText;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -49,7 +49,7 @@ record RenameStatements(StatementContext context, RelationNames names) {
     }
     names.isFree(schema, name, false);
     switch (relation) {
-      case Table table -> redefine(load, PolicyText.following(table, table.named(name)));
+      case Table table -> redefine(load, PolicyColumns.protect(table, table.named(name), context));
       case Index index -> new IndexStatements(context, names).rename(load, index, name);
       case UserFunction _ -> throw RelationKind.TABLE.mismatch(relation.name());
       case Sequence sequence ->

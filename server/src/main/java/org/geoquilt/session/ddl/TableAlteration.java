@@ -18,9 +18,9 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.RowRules;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.planner.TimeLiterals;
@@ -68,7 +68,7 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
   private void redefine(Load load, Table table, TableBuilder builder) {
     Table stated =
         TimeLiterals.ofRules(
-            PolicyText.following(table, builder.table()), builder.stated(), context);
+            PolicyColumns.protect(table, builder.table(), context), builder.stated(), context);
     Table altered =
         names.withIndexesNamed(
             load,

@@ -37,8 +37,8 @@ import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
-import org.geoquilt.sql.parser.PolicyText;
 import org.geoquilt.sql.planner.PlannedQuery;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -217,9 +217,9 @@ public final class TableRestore {
     return following(last, protection.withPolicies(List.of()), restored);
   }
 
-  private static Protection following(Table last, Protection protection, Table restored) {
-    return PolicyText.following(
-            last.withIdentity(last.identity().withProtection(protection)), restored)
+  private Protection following(Table last, Protection protection, Table restored) {
+    return PolicyColumns.protect(
+            last.withIdentity(last.identity().withProtection(protection)), restored, context)
         .protection();
   }
 
@@ -248,9 +248,10 @@ public final class TableRestore {
     context.noteRowsOf(target);
     context.transaction().guards().checkCanEmpty(target.id());
     Table wanted =
-        PolicyText.following(
+        PolicyColumns.protect(
             target,
-            target.withColumns(source.columns(), idsIn(target, source)).withRules(source.rules()));
+            target.withColumns(source.columns(), idsIn(target, source)).withRules(source.rules()),
+            context);
     DependentViews dependents = new DependentViews(context);
     dependents.requireUnaffected(target, wanted);
     dependents.keepRestorable(

@@ -26,6 +26,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.RowSecurity;
 import org.geoquilt.sql.tree.TableName;
 
@@ -226,10 +227,10 @@ record PrivilegeViews(SystemCatalog database) {
 
   private String condition(Table table, Policy policy, String stored) {
     // Release 0.3 could drop what a policy reads, and the owner must be able to find that policy.
-    if (RowSecurity.lacksSource(policy, database.namespace())) {
-      return stored;
+    if (!RowSecurity.fits(policy, table, database.namespace())) {
+      return PolicyColumns.named(stored, table);
     }
-    String text = RowSecurity.currentText(policy, stored, database.namespace());
+    String text = RowSecurity.currentText(policy, stored, table, database.namespace());
     return database.qualifiesNames()
         ? database
             .portable()

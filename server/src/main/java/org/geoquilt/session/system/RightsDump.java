@@ -87,7 +87,7 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
     relation.protection().policies().stream()
         .map(policy -> policy.forRoles(this::isKnown))
         .filter(policy -> !policy.roles().isEmpty())
-        .forEach(policy -> statements.add(policy(name, policy)));
+        .forEach(policy -> statements.add(policy(name, (Table) relation, policy)));
     statements.addAll(grants(ObjectClass.of(relation) + " " + name, relation));
     return statements;
   }
@@ -157,11 +157,10 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
    * Release 0.3 could drop a table that a policy reads. Its roles' queries then fail, so it is
    * written as a policy that lets no row pass. Its own text might find another table of that name.
    */
-  private String policy(String table, Policy stored) {
-    if (stored.sources().stream()
-        .allMatch(source -> namespace.relation(source.oid()).isPresent())) {
+  private String policy(String table, Table guarded, Policy stored) {
+    if (RowSecurity.fits(stored, guarded, namespace)) {
       Policy current =
-          stored.mapConditions(text -> RowSecurity.currentText(stored, text, namespace));
+          stored.mapConditions(text -> RowSecurity.currentText(stored, text, guarded, namespace));
       return createPolicy(table, current, stored.permissive());
     }
     return createPolicy(table, stored.mapConditions(_ -> "false"), false) + BROKEN;
