@@ -11,9 +11,8 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.lexer.Lexer;
-import org.geoquilt.sql.planner.InlinedRefresh;
-import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.StatementRights;
 
 /**
@@ -31,20 +30,21 @@ final class RefreshRights {
           "(current_|session_)?user|current_(role|setting)|pg_has_role|has_\\w+_privilege|row_security_active");
 
   private final Table view;
+  private final RefreshParameters parameters;
   private final StatementRights ofOwner;
 
   /** The owners of those views and functions, but for any that has all the rights of its owner. */
   private final List<Authority> authors;
 
-  RefreshRights(Table view, StatementRights ofOwner, NameEnvironment environment) {
+  RefreshRights(
+      Table view, StatementRights ofOwner, List<Relation> texts, RefreshParameters parameters) {
+    this.parameters = parameters;
     this.view = view;
     this.ofOwner = ofOwner;
     List<Relation> foreign =
-        new InlinedRefresh(view, environment)
-            .texts().stream()
-                .filter(
-                    text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
-                .toList();
+        texts.stream()
+            .filter(text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
+            .toList();
     foreign.forEach(RefreshRights::checkMovesNoSequence);
     authors = foreign.stream().map(text -> ofOwner.authorityOf(text.owningRole())).toList();
   }
@@ -76,13 +76,15 @@ final class RefreshRights {
   }
 
   void checkCanRead(String systemTable) {
+    parameters.checkCanRead(systemTable);
     if (PRIVILEGED.contains(systemTable)) {
       throw SqlException.unsupported("refreshing a view that reads " + systemTable);
     }
   }
 
   /** A policy that asks who is reading would give another's view the rows of this one's owner. */
-  void checkCanCall(String function) {
+  void checkCanCall(String function, List<Expr> arguments) {
+    parameters.checkCanCall(function, arguments);
     if (ofOwner.appliesPolicies() && IDENTIFYING.matcher(function).matches()) {
       for (Authority author : authors) {
         if (author.has(Privilege.SELECT, view, Authority.ANY_COLUMN)) {

@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
@@ -47,6 +48,7 @@ import org.geoquilt.session.system.SessionFunctions;
 import org.geoquilt.session.system.SystemCatalog;
 import org.geoquilt.session.system.SystemTables;
 import org.geoquilt.session.system.SystemView;
+import org.geoquilt.sql.planner.InlinedRefresh;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
@@ -314,7 +316,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       requireNoEffect(function);
     }
     if (refresh != null) {
-      refresh.checkCanCall(function);
+      refresh.checkCanCall(function, arguments);
     }
     Optional<Expr> ofSession =
         config
@@ -442,7 +444,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Anybody may have written the view, so it must not store what only this user may see. */
   public PlannedQuery planRefresh(Table view) {
     StatementRights ofOwner = rightsOf(view.owningRole());
-    refresh = with(ofOwner, () -> new RefreshRights(view, ofOwner, this));
+    List<Relation> texts = with(ofOwner, new InlinedRefresh(view, this)::texts);
+    refresh =
+        new RefreshRights(view, ofOwner, texts, new RefreshParameters(texts, rights, settings));
     PlannedQuery rows = with(ofOwner, () -> Planner.planView(view, this));
     rights.adopt(ofOwner);
     return rows;
