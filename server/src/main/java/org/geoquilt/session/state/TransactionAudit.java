@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
@@ -31,6 +32,14 @@ public final class TransactionAudit {
     if (written.add(List.of(access.role(), command, table.toString()))) {
       add(AuditEvent.Kind.DATA, command, table.toString(), "");
     }
+  }
+
+  /** Records reads for which no query ran, as when system.append moves a table's rows. */
+  public void noteReads(List<Long> relations, Namespace namespace) {
+    relations.stream()
+        .flatMap(oid -> namespace.relation(oid).stream())
+        .map(read -> new TableName(namespace.schemaOf(read).name(), read.name()))
+        .forEach(name -> add(AuditEvent.Kind.READ, command, name.toString(), ""));
   }
 
   public void add(AuditEvent.Kind kind, String action, String object, String detail) {

@@ -472,6 +472,15 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   public void close() {
     if (transaction.hasChanges()) {
       transaction.rights().add(rights);
+      // A definition such as CREATE TABLE LIKE needs the right to read, but takes no rows by that.
+      transaction
+          .pin()
+          .filter(_ -> !defining)
+          .ifPresent(
+              pin ->
+                  transaction
+                      .audit()
+                      .noteReads(rights.takeAuditedReads(), pin.snapshot().namespace()));
     }
     transaction.endStatement();
   }
