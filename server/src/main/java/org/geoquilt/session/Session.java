@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.gateway.CpuShares;
+import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
@@ -335,7 +336,7 @@ public final class Session implements Backend.Target, AutoCloseable {
    * @return the error to report, which is 23G01 if a retry has met its first attempt's effects
    */
   public SqlException fail(SqlException error) {
-    return control.fail(error);
+    return Disclosure.censor(control.fail(error), access.authority(), services.catalog()::latest);
   }
 
   private CommitQueries commitQueries() {

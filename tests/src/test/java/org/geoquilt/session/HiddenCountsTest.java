@@ -55,4 +55,24 @@ class HiddenCountsTest extends RightsFixture {
 
     assertThat(leo.run(query.replace("$", table))).containsExactly("1");
   }
+
+  @Test
+  void testOnlySystemOfHiddenRowsCausesNoError() throws SQLException {
+    createNests("dens", "NOT rare");
+    administrator.run(
+        """
+        TRUNCATE dens;
+        INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, 999) g;
+        CREATE TABLE woods AS SELECT ST_MakeEnvelope(0, 0, 9, 9, 4326) AS geom
+        """);
+
+    assertThat(
+            leo.run(
+                "SELECT count(d.id) FROM woods w LEFT JOIN dens d ON ST_Intersects(w.geom, d.geom)"))
+        .containsExactly("0");
+    assertThat(leo.run("SELECT count(*) FROM woods w JOIN dens d ON ST_Intersects(w.geom, d.geom)"))
+        .containsExactly("0");
+    assertThat(leo.run("SELECT count(*) FROM dens WHERE ST_Intersects(geom, ST_Point(1, 1, 4326))"))
+        .containsExactly("0");
+  }
 }

@@ -17,6 +17,7 @@ class PolicyColumnsTest extends RightsFixture {
   private void createGuarded(String table, String condition) throws SQLException {
     administrator.run(
         "CREATE TABLE %s_open AS SELECT 1 AS id, 'crow' AS species, 0 AS rank".formatted(table));
+    administrator.run("GRANT SELECT ON %s_open TO ann".formatted(table));
     createNests(table, condition.replace("$", table));
   }
 

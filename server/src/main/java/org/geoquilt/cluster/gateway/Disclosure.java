@@ -3,10 +3,13 @@ package org.geoquilt.cluster.gateway;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.explain.PlanPrinter;
 import org.geoquilt.plan.Plan;
@@ -32,6 +35,8 @@ public enum Disclosure {
       ImmutableList.of(
           "The plan is not shown, since the query reads a table that you cannot read in full.");
 
+  private static final Pattern TILE_NAME = Pattern.compile("\\btile \\d*/\\d");
+
   /** The statement conceals if it reads a table that the role cannot read in full. */
   public static Disclosure of(
       Authority role, boolean statementConceals, Supplier<Snapshot> latest) {
@@ -48,6 +53,24 @@ public enum Disclosure {
       case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false).lines(plan);
       case EVERYTHING -> Optimizer.explain(plan, snapshot);
     };
+  }
+
+  /** Returns the error for a role. A tile's name tells its size, and so how dense the rows are. */
+  public static SqlException censor(SqlException error, Authority role, Supplier<Snapshot> latest) {
+    if (error.state() != SqlState.UNAVAILABLE || !TILE_NAME.matcher(error.getMessage()).find()) {
+      return error;
+    }
+    try {
+      return canSeeLayout(role, latest)
+          ? error
+          : new SqlException(
+              SqlState.UNAVAILABLE,
+              "too few of the replicas that the statement needs are reachable and up to date",
+              "Nothing was changed. An administrator finds them in system.tiles.",
+              error);
+    } catch (SqlException catalogIsAway) {
+      return catalogIsAway;
+    }
   }
 
   /** Whether the role can read every row, so that tiles and work tell it nothing new. */
