@@ -7,10 +7,12 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -232,5 +234,21 @@ class DeclaredPlacesTest extends FileCases {
     assertRefused(null, workspace.request("t", file), "row 2", "more than half");
     workspace.run(withRejects(file));
     assertThat(select("id")).containsExactly("1");
+  }
+
+  @Test
+  void testUndefinedCartesianSystemIsNotTakenForDegrees() throws Exception {
+    Path file = workspace.directory().resolve("plot.gpkg");
+    try (SqlClient database = new SqlClient(DriverManager.getConnection("jdbc:sqlite:" + file))) {
+      database.run("CREATE TABLE gpkg_contents AS SELECT 'trees' table_name, 'features' data_type");
+      database.run(
+          "CREATE TABLE gpkg_geometry_columns AS SELECT 'trees' table_name, 'geom' column_name, -1 srs_id");
+      database.run(
+          "CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition)");
+      database.run(
+          "CREATE TABLE trees AS SELECT x'47500001ffffffff0101000000" + "00".repeat(16) + "' geom");
+    }
+    assertRefused(null, workspace.request("t", file), "Cartesian", "--from-srid");
+    assertThat(loaded(null, from(3857), PLACE, file)).containsExactly("POINT(0 0)");
   }
 }

@@ -202,4 +202,24 @@ class FaithfulValuesTest extends FileCases {
     workspace.load("t", file("id,%s\n3,90\n".formatted(laterB)));
     assertThat(select("*")).containsExactly("1|10|90", "2|10|90", "3||90");
   }
+
+  /** Impala and early versions of Spark do not mark their strings as text. */
+  @Test
+  void testBytesBecomeTheirTextInAColumnOfText() throws Exception {
+    Path file = workspace.export("SELECT '\\x6fc3a46b'::bytea AS name", "a.parquet");
+    assertThat(loaded("name text", NO_HINTS, "name", file)).containsExactly("oäk");
+    assertThat(loaded(null, NO_HINTS, "name", file)).containsExactly("\\x6fc3a46b");
+
+    Path binary = workspace.export("SELECT '\\xff'::bytea AS name", "b.parquet");
+    assertRefused("name text", workspace.request("t", binary), "row 1", "invalid byte sequence");
+  }
+
+  @Test
+  void testFolderKeyWithoutAValueIsAnEmptyText() throws Exception {
+    file("in/k=/n=/a.csv", "id\n1\n");
+    file("in/k=__HIVE_DEFAULT_PARTITION__/n=2/a.csv", "id\n2\n");
+    file("in/k=x/n=3/a.csv", "id\n3\n");
+    assertThat(loaded(null, NO_HINTS, "id, length(k), n + 1", workspace.directory().resolve("in")))
+        .containsExactly("1|0|", "2||3", "3|1|4");
+  }
 }

@@ -117,7 +117,7 @@ class PassedOverFilesTest {
   @ParameterizedTest
   @EnumSource
   void testDarwinCoreDescriptorGovernsOnlyItsOwnFolder(Container container) throws IOException {
-    add("gbif/occurrence.txt", "gbif/verbatim.txt", "own/may.csv");
+    add("gbif/occurrence.txt", "gbif/verbatim.txt", "gbif/later/june.csv", "own/may.csv");
     files.put(
         "gbif/meta.xml",
         """
@@ -125,6 +125,7 @@ class PassedOverFilesTest {
         <files><location>occurrence.txt</location></files></core></archive>"""
             .getBytes(UTF_8));
     assertThat(contents(container)).containsExactly("gbif/occurrence.txt", "own/may.csv");
+    assertThat(notes.toString()).contains("verbatim.txt", "later/");
   }
 
   @ParameterizedTest

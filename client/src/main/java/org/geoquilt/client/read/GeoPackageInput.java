@@ -28,7 +28,7 @@ final class GeoPackageInput {
   static final String MAGIC = "SQLite format 3\0";
   private static final String LAYERS =
       """
-      SELECT c.table_name, g.column_name, s.organization, s.organization_coordsys_id, s.definition
+      SELECT c.table_name, g.column_name, s.organization, s.organization_coordsys_id, s.definition, g.srs_id = -1
       FROM gpkg_contents c LEFT JOIN gpkg_geometry_columns g ON g.table_name = c.table_name COLLATE NOCASE
       LEFT JOIN gpkg_spatial_ref_sys s ON s.srs_id = g.srs_id AND s.srs_id > 0
       WHERE c.data_type IN ('features', 'attributes') ORDER BY 1""";
@@ -38,7 +38,8 @@ final class GeoPackageInput {
   private static final List<Integer> ENVELOPE_NUMBERS = List.of(0, 4, 6, 6, 8);
 
   /** A table of attributes has null for its geometry, and so has an undefined system's text. */
-  private record Contents(String table, String geometry, String code, String definition) {}
+  private record Contents(
+      String table, String geometry, String code, String definition, boolean isLocalGrid) {}
 
   private GeoPackageInput() {}
 
@@ -68,7 +69,9 @@ final class GeoPackageInput {
     try (ResultSet rows = statement.executeQuery(LAYERS)) {
       while (rows.next()) {
         String code = rows.getString(3) + ":" + rows.getString(4);
-        layers.add(new Contents(rows.getString(1), rows.getString(2), code, rows.getString(5)));
+        layers.add(
+            new Contents(
+                rows.getString(1), rows.getString(2), code, rows.getString(5), rows.getBoolean(6)));
       }
     }
     return layers;
@@ -93,6 +96,9 @@ final class GeoPackageInput {
   }
 
   private static int srid(Contents layer, InputOptions hints) {
+    checkArgument(
+        !layer.isLocalGrid || hints.srid() != null,
+        "its system is an undefined Cartesian one; give --from-srid, or --from-srid 0 --srid 0 to keep the numbers");
     if (layer.definition == null || layer.definition.contains("\"Undefined SRS\"")) {
       return hints.sridOrLonLat();
     }

@@ -22,7 +22,7 @@ import org.geoquilt.data.type.Type;
  */
 final class Partitions {
   private static final Pattern KEY = Pattern.compile("(?s)([^=]+)=(.*)");
-  private static final List<String> NULLS = List.of("__HIVE_DEFAULT_PARTITION__", "");
+  private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
 
   private Partitions() {}
 
@@ -34,7 +34,7 @@ final class Partitions {
       Matcher parts = KEY.matcher(path.getName(at).toString());
       if (parts.matches()) {
         String name = unescape(parts.group(1));
-        String value = NULLS.contains(parts.group(2)) ? null : unescape(parts.group(2));
+        String value = NULL.equals(parts.group(2)) ? null : unescape(parts.group(2));
         if (keys.containsKey(name) && !Objects.equals(keys.get(name), value)) {
           throw new IllegalArgumentException("its folders give " + name + " two values");
         }

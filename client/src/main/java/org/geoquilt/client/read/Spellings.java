@@ -54,6 +54,9 @@ public final class Spellings {
    */
   public String standard(Heading heading, int at, String text, Type column, String place) {
     Column field = heading.field(at);
+    if (text != null && column.isString() && field.type() == Type.BYTEA) {
+      return FieldText.decode((byte[]) TextFormat.parse(Type.BYTEA, text));
+    }
     if (text == null || column.isString()) {
       return text;
     }

@@ -65,7 +65,11 @@ final class DarwinCoreArchives {
             folder,
             location);
         notes.accept(
-            folder + " is a Darwin Core archive; only its core table " + location + " is loaded");
+            folder
+                + " is a Darwin Core archive; only its core table "
+                + location
+                + " is loaded, and not the rest of "
+                + entriesOf(folder + "/", files));
         folders.add(folder + "/");
         cores.put(table, core.get());
       }
@@ -79,5 +83,15 @@ final class DarwinCoreArchives {
       }
     }
     return kept;
+  }
+
+  /** Returns the names of a folder's own files and subfolders. */
+  private static List<String> entriesOf(String folder, List<SourceFile> files) {
+    return files.stream()
+        .map(SourceFile::name)
+        .filter(name -> name.startsWith(folder))
+        .map(name -> name.substring(folder.length()).replaceFirst("/.*", "/"))
+        .distinct()
+        .toList();
   }
 }
