@@ -10,9 +10,11 @@ The second was that a load waits for merges while it has its locks.
 **Cause.** The commits came after 1.2, 2.2, 3.6, 6.0, 9.1, 13.4, 18.9, 25, 33 and 43 s, so each took longer than the last, although fewer waited. Three thread dumps of three showed the keeper in `RecentChanges.successorsOf`.
 A waiter kept every id that each of its rows had ever had. After each commit it followed the whole chain from every one of them, under the lock table's monitor.
 
-**Fix.** A queued request replaces a row's id by its latest one, and remembers only the id that it first asked for. The search for a blocker stops at the first.
+**A fix that was not enough.** Each waiter kept only the latest id of each row. A commit then took 2 s in the keeper, for 36 times 20,000 moves in hash tables, and the case stored 25 of 36 updates.
 
-**Tests.** `LockTableTest.testWaiterCarriesOneIdForEachRowHoweverLongItWaits` counts the ids that 35 waiters for 100 rows carry. It wants 3,500, and found 126,000 without the fix.
+**Fix.** All who wait for a row share one object in `WantedItems`, which follows the row. A commit takes one step for each of its rows, and the search for a blocker stops at the first.
+
+**Tests.** `LockTableTest.testWaiterCarriesOneIdForEachRowHoweverLongItWaits` counts the ids that 35 waiters for 100 rows carry. It wants 3,500, and found 126,000 without the fix. It also wants the keeper to follow only 100 items for all of them.
 `TransactionLocksTest.testRestartKeepsTheQueueOfRowsWhoseNewIdsAreUnknown` failed without the fix for the first guess.
 
-**Cost.** A commit still costs the keeper one step for each of its rows and each waiter. A statement that restarts whole holds up to twice as many locks.
+**Cost.** The keeper makes an object for each item of a request, until it grants that. A statement that restarts whole holds up to twice as many locks.

@@ -161,6 +161,23 @@ class LockWaitsTest {
     assertThat(rowsOf("t")).isEqualTo(rows);
   }
 
+  /** Such a subquery is computed for the distinct values that the outer rows have. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {"9 # DELETE FROM t WHERE NOT # 1|-2 2|2", "1 # UPDATE t SET n = 0 WHERE # 1|0 2|0"})
+  void testDependentSubqueryIsComputedForTheChangedRow(int before, String change, String rows)
+      throws Exception {
+    ann.run("UPDATE t SET n = " + before + " WHERE id = 1");
+    ann.run("BEGIN; UPDATE t SET n = -2 WHERE id = 1");
+    String exists =
+        " EXISTS (SELECT 1 FROM plain p WHERE p.n = t.n UNION ALL SELECT 1 FROM plain p WHERE p.n = -t.n)";
+    Future<?> waiting = startWaiting(bob, change + exists, 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
   @Test
   void testVolatileFunctionSeesWhatItsStatementWaitedFor() throws Exception {
     ann.run("CREATE FUNCTION next_n() RETURNS int LANGUAGE sql AS 'SELECT max(n) + 1 FROM t'");

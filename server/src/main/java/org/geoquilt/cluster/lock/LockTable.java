@@ -2,8 +2,8 @@ package org.geoquilt.cluster.lock;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.annotations.VisibleForTesting;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.cluster.lock.SpaceHolders.Taken;
 
@@ -67,6 +68,7 @@ final class LockTable {
   private final SequencedSet<Owner> queue = new LinkedHashSet<>();
   private final Map<LockSpace, SpaceHolders<Owner>> spaces = new HashMap<>();
   private final RecentChanges changes = new RecentChanges();
+  private final WantedItems wanted = new WantedItems(changes);
 
   /** The last transactions that have ended, whose late messages must take no locks. */
   private final LongLinkedOpenHashSet ended = new LongLinkedOpenHashSet();
@@ -97,7 +99,7 @@ final class LockTable {
       boolean restarts = !owner.held.subMap(request.replacedFrom(), request.first()).isEmpty();
       boolean replaces = request.replacedFrom() < request.first();
       withdraw(owner, new LockOutcome.Forgotten());
-      owner.request = new QueuedRequest(request, changes);
+      owner.request = new QueuedRequest(request, changes, wanted);
       owner.lastRequest = request.first();
       owner.lastOutcome = owner.request.outcome();
       if (restarts) {
@@ -138,7 +140,7 @@ final class LockTable {
     Owner owner = ownerOf(locks.transaction(), isGatewayAlive);
     if (owner != null) {
       new TreeMap<>(locks.claims())
-          .forEach((number, claim) -> take(owner, number, claim, LongList.of(claim.items())));
+          .forEach((number, claim) -> take(owner, number, claim, LongStream.of(claim.items())));
       grantToQueue();
     }
   }
@@ -179,6 +181,12 @@ final class LockTable {
     } else {
       deferred.add(release);
     }
+  }
+
+  /** Returns how many items a commit may have to follow for the queue. */
+  @VisibleForTesting
+  synchronized int followedItems() {
+    return wanted.size();
   }
 
   /** Returns null if the transaction has ended. */
@@ -232,16 +240,19 @@ final class LockTable {
     RowSuccessors successors = release.successorsIn(space);
     if (whole || !successors.known() || release.version() == LockRelease.IN_DOUBT) {
       changes.noteGap(space, release.version());
-      queue.forEach(waiter -> waiter.request.noteDoubt(space, whole, items));
+      wanted.noteDoubt(space, items);
     } else {
       changes.add(space, items, release.version(), successors);
-      queue.forEach(waiter -> waiter.request.noteCommit(space, items, release.version(), changes));
+      if (wanted.follow(space, items)) {
+        queue.forEach(waiter -> waiter.request.noteMerges(release.version()));
+      }
     }
+    queue.forEach(waiter -> waiter.request.noteChange(space, whole));
   }
 
   private void withdraw(Owner owner, LockOutcome outcome) {
     if (queue.remove(owner)) {
-      owner.request.outcome().complete(outcome);
+      owner.request.end(outcome);
       owner.request = null;
       owner.blocker = null;
     }
@@ -261,15 +272,15 @@ final class LockTable {
       QueuedRequest request = waiter.request;
       int number = request.first();
       for (QueuedRequest.Wanted each : request.wanted()) {
-        take(waiter, number++, each.claim(), each.items());
+        take(waiter, number++, each.claim(), each.ids());
       }
       queue.remove(waiter);
       waiter.request = null;
-      request.grant();
+      request.end(request.grant());
     }
   }
 
-  private void take(Owner owner, int number, LockClaim claim, LongCollection items) {
+  private void take(Owner owner, int number, LockClaim claim, LongStream items) {
     owner.held.computeIfAbsent(
         number,
         _ ->
@@ -284,7 +295,7 @@ final class LockTable {
         ? Stream.empty()
         : waiter.request.wanted().stream()
             .filter(each -> spaces.containsKey(each.space()))
-            .flatMap(each -> spaces.get(each.space()).holdersOf(each.items(), each.claim().whole()))
+            .flatMap(each -> spaces.get(each.space()).holdersOf(each.ids(), each.claim().whole()))
             .filter(holder -> !holder.equals(waiter));
   }
 

@@ -1,68 +1,84 @@
 package org.geoquilt.cluster.lock;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.geoquilt.cluster.lock.WantedItems.Item;
 
 /**
- * A request in the lock table, and what has become of its items since its snapshot. When a row that
- * it wants is updated, it wants the row's new id instead, and so keeps its place in that row's
- * queue. It does not grow, however many commits it waits for.
+ * A request in the lock table. When a row that it wants is updated, it wants the row's new id
+ * instead, and so keeps its place in that row's queue; see {@link WantedItems}.
  */
 final class QueuedRequest {
-  /**
-   * One of its claims.
-   *
-   * @param origins has the items that it wants by now, each with the name that the claim gave it
-   */
-  record Wanted(LockClaim claim, Long2LongMap origins) {
-    static Wanted of(LockClaim claim) {
-      return new Wanted(claim, new Long2LongOpenHashMap(claim.items(), claim.items()));
+  /** One of its claims, with an item for each id that the claim lists. */
+  static final class Wanted {
+    private final LockClaim claim;
+    private final List<Item> items;
+
+    /** It is null until the request is compared with another. */
+    private Set<Item> asSet;
+
+    private Wanted(LockClaim claim, LongFunction<Item> itemOf) {
+      this.claim = claim;
+      items = Arrays.asList(Arrays.stream(claim.items()).mapToObj(itemOf).toArray(Item[]::new));
     }
 
-    LongSet items() {
-      return origins.keySet();
+    LockClaim claim() {
+      return claim;
     }
 
     LockSpace space() {
       return claim.space();
     }
 
-    boolean overlaps(LockSpace space, boolean whole, LongCollection others) {
-      return space().equals(space)
-          && (whole || claim.whole() || others.longStream().anyMatch(origins::containsKey));
+    /** Returns the ids that it wants by now. */
+    LongStream ids() {
+      return items.stream().mapToLong(Item::id);
     }
 
-    boolean overlaps(Wanted other) {
-      return other.origins.size() > origins.size()
+    private boolean contains(Item item) {
+      if (asSet == null) {
+        asSet = new ObjectOpenHashSet<>(items);
+      }
+      return asSet.contains(item);
+    }
+
+    private boolean overlaps(Wanted other) {
+      return other.items.size() > items.size()
           ? other.overlaps(this)
-          : overlaps(other.space(), other.claim.whole(), other.items());
+          : space().equals(other.space())
+              && (claim.whole()
+                  || other.claim.whole()
+                  || other.items.stream().anyMatch(this::contains));
     }
   }
 
   private final LockRequest request;
+  private final WantedItems shared;
+  private final long earlierDoubts;
   private final List<Wanted> wanted;
   private final CompletableFuture<LockOutcome> outcome = new CompletableFuture<>();
-
-  private final LongSet changedRows = new LongOpenHashSet();
-  private boolean changed;
   private boolean uncertain;
 
-  QueuedRequest(LockRequest request, RecentChanges changes) {
+  QueuedRequest(LockRequest request, RecentChanges changes, WantedItems shared) {
     this.request = request;
-    wanted = request.claims().stream().map(Wanted::of).toList();
-    for (Wanted each : wanted) {
-      uncertain |= !changes.isCompleteAfter(each.space(), request.version());
-      if (changes.hasChanged(each.space(), request.version())) {
-        follow(each, LongList.of(each.claim().items()), changes);
-      }
+    this.shared = shared;
+    earlierDoubts = shared.doubts();
+    long version = request.version();
+    wanted =
+        request.claims().stream()
+            .map(claim -> new Wanted(claim, id -> shared.join(claim.space(), id, version)))
+            .toList();
+    for (LockClaim claim : request.claims()) {
+      uncertain |=
+          !changes.isCompleteAfter(claim.space(), version)
+              || (claim.whole() && changes.hasChanged(claim.space(), version));
     }
   }
 
@@ -82,21 +98,24 @@ final class QueuedRequest {
     return wanted.stream().anyMatch(own -> other.wanted.stream().anyMatch(own::overlaps));
   }
 
-  /** Learns of a commit, which the window of changes has just been given. */
-  void noteCommit(LockSpace space, LongList items, long version, RecentChanges changes) {
-    for (Wanted each : wanted) {
-      if (version > request.version() && each.space().equals(space)) {
-        follow(
-            each,
-            items.size() <= each.items().size() ? items : new LongArrayList(each.items()),
-            changes);
+  /** Learns that items were merged after a commit. It can have one only if it has seen that. */
+  void noteMerges(long version) {
+    if (request.version() >= version) {
+      for (Wanted each : wanted) {
+        each.items.replaceAll(Item::canonical);
+        each.asSet = null;
       }
     }
   }
 
-  /** Learns that these items, or the whole space, may have changed in unknown ways. */
-  void noteDoubt(LockSpace space, boolean whole, LongList items) {
-    uncertain |= wanted.stream().anyMatch(each -> each.overlaps(space, whole, items));
+  /**
+   * Learns that a holder of some or all of a space has changed it. A claim on a whole space does
+   * not say which of its items matter.
+   */
+  void noteChange(LockSpace space, boolean whole) {
+    uncertain |=
+        wanted.stream()
+            .anyMatch(each -> each.space().equals(space) && (whole || each.claim.whole()));
   }
 
   /** Learns that anything may have changed up to this version. */
@@ -104,46 +123,40 @@ final class QueuedRequest {
     uncertain |= version > request.version();
   }
 
-  /** Follows those of the items that it wants, and that have changed since its snapshot. */
-  private void follow(Wanted each, LongList items, RecentChanges changes) {
-    // A claim on a whole table does not say which rows its statement has read.
-    uncertain |= each.claim().whole();
-    LockSpace space = each.space();
-    items.forEach(
-        item -> {
-          if (each.origins().containsKey(item)
-              && changes.hasChanged(space, item, request.version())) {
-            changed = true;
-            long latest = changes.latestIdOf(space, item);
-            each.origins().put(latest, each.origins().remove(item));
-            changedRows.remove(item);
-            if (space.isOfRows() && changes.hasChanged(space, latest, request.version())) {
-              changedRows.add(latest);
-            }
-          }
-        });
-  }
-
-  void grant() {
-    if (uncertain) {
-      outcome.complete(new LockOutcome.Uncertain());
-    } else {
-      outcome.complete(changed ? changes() : new LockOutcome.Unchanged());
-    }
-  }
-
-  private LockOutcome.Changed changes() {
+  /** Returns what has become of its items since its snapshot. */
+  LockOutcome.Grant grant() {
     LongList updated = new LongArrayList();
     LongList successors = new LongArrayList();
+    LongList changedRows = new LongArrayList();
+    boolean changed = false;
     for (Wanted each : wanted) {
-      for (Long2LongMap.Entry item : Long2LongMaps.fastIterable(each.origins())) {
-        if (item.getLongKey() != item.getLongValue()) {
-          updated.add(item.getLongValue());
-          successors.add(item.getLongKey());
+      for (int at = 0; at < each.items.size(); at++) {
+        Item item = each.items.get(at);
+        uncertain |= item.isInDoubtSince(earlierDoubts);
+        if (item.id() != each.claim.items()[at]) {
+          updated.add(each.claim.items()[at]);
+          successors.add(item.id());
+        }
+        if (item.hasChangedSince(request.version())) {
+          changed = true;
+          if (each.space().isOfRows()) {
+            changedRows.add(item.id());
+          }
         }
       }
     }
-    return new LockOutcome.Changed(
-        updated.toLongArray(), successors.toLongArray(), changedRows.toLongArray());
+    if (uncertain) {
+      return new LockOutcome.Uncertain();
+    }
+    return changed || !updated.isEmpty()
+        ? new LockOutcome.Changed(
+            updated.toLongArray(), successors.toLongArray(), changedRows.toLongArray())
+        : new LockOutcome.Unchanged();
+  }
+
+  /** Answers the request, which has left the queue. */
+  void end(LockOutcome answer) {
+    wanted.forEach(each -> each.items.forEach(item -> shared.leave(each.space(), item)));
+    outcome.complete(answer);
   }
 }

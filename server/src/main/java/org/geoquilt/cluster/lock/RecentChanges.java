@@ -24,6 +24,9 @@ final class RecentChanges {
     long lastChange;
     int commits;
 
+    /** Whether a commit of unknown version may have come since the last known one. */
+    boolean isInDoubt;
+
     Window(long completeAfter) {
       this.completeAfter = completeAfter;
     }
@@ -50,10 +53,14 @@ final class RecentChanges {
   void noteGap(LockSpace space, long version) {
     Window window = open(new Commit(space, LongList.of(), version));
     window.completeAfter = Math.max(window.completeAfter, version);
+    window.isInDoubt = version == LockRelease.IN_DOUBT;
   }
 
   void add(LockSpace space, LongList items, long version, RowSuccessors successors) {
     Window window = open(new Commit(space, items, version));
+    if (window.isInDoubt) {
+      noteGap(space, version);
+    }
     items.forEach(item -> window.changedAt.mergeLong(item, version, Math::max));
     for (int at = 0; at < successors.oldIds().length; at++) {
       if (window.changedAt.containsKey(successors.oldIds()[at])) {
@@ -106,10 +113,10 @@ final class RecentChanges {
     return window != null && window.lastChange > version;
   }
 
-  /** Whether it knows of a change of the item after this version. */
-  boolean hasChanged(LockSpace space, long item, long version) {
+  /** Returns the last version in which the item is known to have changed, or 0. */
+  long changedAt(LockSpace space, long item) {
     Window window = windows.get(space);
-    return window != null && window.changedAt.get(item) > version;
+    return window == null ? 0 : window.changedAt.get(item);
   }
 
   /** Returns the last id that a row is known to have had. Any other item stays as it is. */

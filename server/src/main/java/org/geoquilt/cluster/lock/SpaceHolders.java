@@ -5,9 +5,9 @@ import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Who holds the locks of one {@link LockSpace}. The holders are of type T. */
@@ -26,14 +26,14 @@ final class SpaceHolders<T> {
    * Returns, lazily and with repetitions, those who hold any of the items, or anything at all if
    * the whole space is wanted.
    */
-  Stream<T> holdersOf(LongCollection items, boolean whole) {
+  Stream<T> holdersOf(LongStream items, boolean whole) {
     return Stream.concat(
         (whole ? all : ofWhole).elementSet().stream(),
-        items.longStream().mapToObj(byItem::get).filter(Objects::nonNull));
+        items.mapToObj(byItem::get).filter(Objects::nonNull));
   }
 
   /** Takes those of the items that nobody holds, not even this holder. */
-  Taken take(T holder, LockClaim claim, LongCollection items) {
+  Taken take(T holder, LockClaim claim, LongStream items) {
     LongList taken = new LongArrayList();
     items.forEach(
         item -> {

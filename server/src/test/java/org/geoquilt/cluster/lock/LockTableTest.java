@@ -129,6 +129,7 @@ class LockTableTest {
     long carried = 0;
     for (int writer = 1; writer < writers; writer++) {
       long[] next = Arrays.stream(ids).map(id -> id + rows).toArray();
+      assertThat(table.followedItems()).isEqualTo(rows);
       RowSuccessors moved = new RowSuccessors(ids, next, true);
       table.release(LockRelease.atEnd(writer - 1, VERSION + writer, Map.of(TABLE, moved)));
       LockOutcome.Changed grant = (LockOutcome.Changed) acquire(writer, 0, found);
@@ -137,6 +138,36 @@ class LockTableTest {
       ids = next;
     }
     assertThat(carried).isEqualTo((writers - 1L) * rows);
+    assertThat(table.followedItems()).isZero();
+  }
+
+  @Test
+  void testWaitersForTheOldAndTheNewIdOfARowShareOneQueue() {
+    acquire(ANN, 0, 7, 8);
+    acquire(BOB, 0, 7);
+    LockRequest early =
+        new LockRequest(EVE, 0, 0, List.of(LockClaim.ofRows(TABLE, 17, 8)), VERSION + 1);
+    assertThat(send(early)).isEqualTo(WAITING);
+    commitUpdate(ANN, VERSION + 1, 7, 17);
+    assertThat(send(early)).isEqualTo(WAITING);
+    commitUpdate(BOB, VERSION + 2, 17, 27);
+    assertThat(((LockOutcome.Changed) send(early)).successors()).containsExactly(27);
+    assertThat(table.followedItems()).isZero();
+  }
+
+  /** A statement that restarts after a doubt locks the old id again, and does not update it. */
+  @Test
+  void testRowThatChangedInDoubtIsNotTakenForDeleted() {
+    acquire(ANN, 0, 7);
+    end(ANN, LockRelease.IN_DOUBT);
+    acquire(BOB, 0, 7, 17);
+    commitUpdate(BOB, VERSION + 2, 17, 27);
+    assertThat(acquire(EVE, 0, 7)).isEqualTo(UNCERTAIN);
+  }
+
+  private void commitUpdate(long transaction, long version, long oldId, long newId) {
+    RowSuccessors moved = new RowSuccessors(new long[] {oldId}, new long[] {newId}, true);
+    table.release(LockRelease.atEnd(transaction, version, Map.of(TABLE, moved)));
   }
 
   @Test
