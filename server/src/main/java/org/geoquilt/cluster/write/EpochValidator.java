@@ -29,8 +29,12 @@ final class EpochValidator {
   /** About 12 MiB: a dozen seconds of 20,000 new keys a second. */
   private static final long MAX_REMEMBERED = 1 << 18;
 
-  /** What is remembered of one table. Deletions are ordered by {@link Table#deletions}. */
-  private record History(WriteHistory<Long> deletedRows, WriteHistory<SmallLoad.RowState> keys) {
+  /**
+   * What is remembered of one table. Deletions are ordered by {@link Table#deletions}, which counts
+   * them anew in each timeline, after a forced recovery.
+   */
+  private record History(
+      int timeline, WriteHistory<Long> deletedRows, WriteHistory<SmallLoad.RowState> keys) {
     long size() {
       return deletedRows.size() + keys.size();
     }
@@ -204,10 +208,13 @@ final class EpochValidator {
 
   private History historyAt(Table table) {
     SmallLoad.RowState state = SmallLoad.RowState.of(table);
-    History history =
-        histories.computeIfAbsent(
-            table.id(),
-            _ -> new History(new WriteHistory<>(table.deletions()), new WriteHistory<>(state)));
+    int timeline = table.log().timeline();
+    History history = histories.get(table.id());
+    if (history == null || history.timeline() != timeline) {
+      history =
+          new History(timeline, new WriteHistory<>(table.deletions()), new WriteHistory<>(state));
+      histories.put(table.id(), history);
+    }
     history.deletedRows().observe(table.deletions());
     history.keys().observe(state);
     return history;
