@@ -10,22 +10,23 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Times;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
  * Says which version was the latest at a time. A version's root has its time, and before the root
  * is deleted that time is copied into a page here, so a commit pays nothing. The pages stay few:
- * beyond the last 65,000 versions, only the last version of each second is kept. Thread-safe.
+ * beyond the last million versions, only the first and last version of each second are kept.
+ * Thread-safe.
  */
 public final class CommitTimes {
   /** Pages with every version, each named by its first. */
@@ -34,9 +35,12 @@ public final class CommitTimes {
   /** The older pages, which have been thinned out. */
   private static final String THINNED = CatalogEntries.path(CatalogEntries.NOTES, "thinned-times");
 
-  private static final int EXACT_PAGES = 64;
+  private static final int EXACT_PAGES = 1024;
   private static final int VERSIONS_A_PAGE = 1024;
   private static final int REMEMBERED_ANSWERS = 64;
+
+  /** The steps of thinned times, in seconds. They divide an hour, so round times stay exact. */
+  private static final List<Long> STEPS = List.of(1L, 2L, 5L, 10L, 30L, 60L, 300L, 900L, 3600L);
 
   /**
    * A writer that is held up for longer has lost its session, so a greater gap is a wrong clock.
@@ -65,18 +69,59 @@ public final class CommitTimes {
   }
 
   /**
-   * Returns the last version up to a snapshot that was committed by then, if history reaches back
-   * to it.
+   * Returns the last version up to a snapshot that is known to have been committed by then, if
+   * history reaches back to it. A later one may have been too, if its time was thinned out.
    */
   public Optional<Long> versionAt(Instant time, Snapshot latest) {
-    if (!time.isBefore(latest.committedAt()) && !time.isBefore(timeOf(latest))) {
+    if (isLatestAt(time, latest)) {
+      return Optional.of(latest.version());
+    }
+    return lastBy(time, around(time)).filter(found -> found >= latest.history().oldest());
+  }
+
+  /** Returns the same, but fails with 72000 if the time of the next version was thinned out. */
+  public Optional<Long> exactVersionAt(Instant time, Snapshot latest) {
+    if (isLatestAt(time, latest)) {
       return Optional.of(latest.version());
     }
     Optional<Long> version =
-        Optional.ofNullable(answers.getIfPresent(time))
-            .or(() -> last(commit -> !instant(commit).isAfter(time)).map(Commit::version));
+        Optional.ofNullable(answers.getIfPresent(time)).or(() -> lookUpExactly(time, latest));
     version.ifPresent(found -> answers.put(time, found));
     return version.filter(found -> found >= latest.history().oldest());
+  }
+
+  private boolean isLatestAt(Instant time, Snapshot latest) {
+    return !time.isBefore(latest.committedAt()) && !time.isBefore(timeOf(latest));
+  }
+
+  private Optional<Long> lookUpExactly(Instant time, Snapshot latest) {
+    List<Commit> commits = around(time);
+    Optional<Long> found =
+        lastBy(time, commits).filter(version -> version >= latest.history().oldest());
+    if (found.isPresent()) {
+      long next =
+          commits.stream()
+              .mapToLong(Commit::version)
+              .filter(later -> later > found.get())
+              .min()
+              .orElse(latest.version());
+      if (next > found.get() + 1) {
+        throw new SqlException(
+            SqlState.SNAPSHOT_TOO_OLD,
+            "history no longer knows which of the versions %d to %d was the latest at that time"
+                .formatted(found.get(), next - 1),
+            "Give one of these versions, or a rounder time.",
+            null);
+      }
+    }
+    return found;
+  }
+
+  private static Optional<Long> lastBy(Instant time, List<Commit> commits) {
+    return commits.stream()
+        .filter(commit -> !instant(commit).isAfter(time))
+        .map(Commit::version)
+        .max(Comparator.naturalOrder());
   }
 
   /** Returns when a snapshot's version was committed. */
@@ -106,19 +151,27 @@ public final class CommitTimes {
     return Instant.EPOCH.plus(commit.micros, ChronoUnit.MICROS);
   }
 
-  /** Times move from roots to exact pages to thinned ones. Read in that order, none is missed. */
-  private Optional<Commit> last(Predicate<Commit> test) {
+  /**
+   * Returns some known commits, among which are the last one by that time and the first one after
+   * it. Times move from roots to exact pages to thinned ones. Read in that order, none is missed.
+   */
+  private List<Commit> around(Instant time) {
     List<Commit> found = new ArrayList<>(rootsOf(entries.numbers(CatalogEntries.VERSIONS)));
     for (String directory : List.of(EXACT, THINNED)) {
-      for (long page : pagesIn(directory)) {
-        List<Commit> commits = read(directory, page);
-        commits.reversed().stream().filter(test).findFirst().ifPresent(found::add);
-        if (!commits.isEmpty() && !test.test(commits.getLast())) {
-          break;
+      List<Long> pages = pagesIn(directory);
+      // A binary search reads both the pages between which it ends.
+      for (int low = 0, high = pages.size(); low < high; ) {
+        int middle = (low + high) / 2;
+        List<Commit> commits = read(directory, pages.get(middle));
+        found.addAll(commits);
+        if (commits.isEmpty() || !instant(commits.getFirst()).isAfter(time)) {
+          low = middle + 1;
+        } else {
+          high = middle;
         }
       }
     }
-    return found.stream().filter(test).max(Comparator.comparingLong(Commit::version));
+    return found;
   }
 
   void invalidateCache() {
@@ -163,12 +216,21 @@ public final class CommitTimes {
     }
   }
 
-  /** Keeps the last version of each second, or of so many seconds as history has days. */
+  /** Keeps the first and last version of each step, which has a second for each day of history. */
   private static List<Commit> thinned(List<Commit> commits, Duration retention) {
-    long step = Times.MICROS_PER_SECOND * Math.max(1, retention.toDays());
-    Map<Long, Commit> lastOfStep = new TreeMap<>();
-    commits.forEach(commit -> lastOfStep.put(Math.ceilDiv(commit.micros, step), commit));
-    return lastOfStep.values().stream().sorted(Comparator.comparingLong(Commit::version)).toList();
+    long step =
+        Times.MICROS_PER_SECOND
+            * STEPS.stream()
+                .filter(seconds -> seconds >= retention.toDays())
+                .findFirst()
+                .orElse(STEPS.getLast());
+    return commits.stream()
+        .collect(Collectors.groupingBy(commit -> Math.ceilDiv(commit.micros, step)))
+        .values()
+        .stream()
+        .flatMap(ofStep -> Stream.of(ofStep.getFirst(), ofStep.getLast()).distinct())
+        .sorted(Comparator.comparingLong(Commit::version))
+        .toList();
   }
 
   /** Returns the steps that add versions to a directory's last page, and begin more as it fills. */

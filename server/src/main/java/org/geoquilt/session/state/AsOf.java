@@ -63,7 +63,7 @@ public sealed interface AsOf {
           case Time(Instant time) ->
               catalog
                   .times()
-                  .versionAt(time, latest)
+                  .exactVersionAt(time, latest)
                   .orElseThrow(() -> PastSnapshot.expired("the time " + print(time), latest));
         };
     PastSnapshot.checkReadable(latest, version);
