@@ -59,6 +59,7 @@ public final class ZooKeeperStore implements MetadataStore {
   private final String servers;
   private final LocalFirstHostProvider choice;
   private final ServerWatchdog watchdog;
+  private final RefusedSessionCheck refusals;
   private final Duration timeout;
   private final Optional<Certificates> certificates;
   private final List<Watch> watches = new CopyOnWriteArrayList<>();
@@ -93,6 +94,7 @@ public final class ZooKeeperStore implements MetadataStore {
     this.certificates = certificates;
     choice = new LocalFirstHostProvider(servers, firstIsOwn);
     watchdog = new ServerWatchdog(choice, this::disconnect);
+    refusals = new RefusedSessionCheck(servers, this::config);
     this.servers = servers;
     this.timeout = timeout;
     handle();
@@ -108,21 +110,26 @@ public final class ZooKeeperStore implements MetadataStore {
       throw new SqlException(SqlState.UNAVAILABLE, "this node is stopping");
     }
     if (handle == null || !handle.getState().isAlive()) {
-      ZKClientConfig config = new ZKClientConfig();
-      config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
-      config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-      certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
       choice.beginSession();
       try {
         handle =
             new ZooKeeperHandle(
-                servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, choice, config);
+                servers, (int) SESSION_TIMEOUT.toMillis(), this::observe, choice, config());
         superviseThreads();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
+    refusals.observe(handle);
     return handle;
+  }
+
+  private ZKClientConfig config() {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    certificates.ifPresent(own -> ZooKeeperTls.secure(config, own));
+    return config;
   }
 
   private void observe(WatchedEvent event) {
