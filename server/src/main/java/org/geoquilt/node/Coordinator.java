@@ -87,6 +87,9 @@ public final class Coordinator {
           options.firstPassword.ifPresent(
               password -> catalog.users().bootstrap(() -> ScramVerifier.of(password.get())));
         });
+    if (options.forceRecover) {
+      RecoveryCatchUp.serve(node);
+    }
     Membership membership = new Membership(node);
 
     Controller controller =

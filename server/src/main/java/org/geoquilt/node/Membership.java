@@ -49,6 +49,10 @@ final class Membership {
     }
     for (Lineage earlier : remembered) {
       if (!(cloning && now.isCloneOf(earlier))) {
+        Lineage found = now;
+        now =
+            node.retryUntilPresent(
+                () -> Optional.of(RecoveryCatchUp.request(node, earlier, found)));
         now.conflictWith(earlier).ifPresent(Membership::refuse);
       }
     }
@@ -108,6 +112,7 @@ final class Membership {
     if (now == null) {
       return Optional.of("the catalog is gone");
     }
+    now = RecoveryCatchUp.request(node, seen, now);
     Optional<String> conflict = now.conflictWith(seen);
     if (conflict.isEmpty() && !now.equals(seen)) {
       if (seen.recoveries() != now.recoveries()) {
