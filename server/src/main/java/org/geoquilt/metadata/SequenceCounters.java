@@ -36,6 +36,11 @@ public final class SequenceCounters {
    */
   public record Draw(NumberRun numbers, boolean fresh) {}
 
+  /**
+   * Beyond so many, the oldest position that {@code setval} has left takes the place of the next.
+   */
+  private static final int MAX_SET_BACKS = 8;
+
   private final CatalogEntries entries;
   private final CombinedDraws<Sequence> combined = new CombinedDraws<>();
 
@@ -98,16 +103,27 @@ public final class SequenceCounters {
   public void set(Sequence sequence, SequencePosition position) {
     CatalogEntries.retryUntil(entries::catchUp);
     long earlierSets = new State(sequence).sets();
+    long version =
+        entries.value(CatalogEntries.HEAD, CatalogProto.Root.parser()).orElseThrow().getVersion();
     CatalogEntries.retryUntil(
         () -> {
           State state = new State(sequence);
-          return state.sets() != earlierSets || state.write(position, 0, earlierSets + 1);
+          return state.sets() != earlierSets || state.set(position, version);
         });
   }
 
   /** Returns the high-water mark, as of this node's last pin or write. */
   public long mark(Sequence sequence) {
     return new State(sequence).mark();
+  }
+
+  /** Returns the positions from which {@code setval} has gone back, at this version or since. */
+  public List<SequencePosition> leftSince(Sequence sequence, long version) {
+    return new State(sequence)
+        .origin.stored().getSetBacksList().stream()
+            .filter(each -> each.getVersion() >= version)
+            .map(each -> new SequencePosition(each.getLast(), true))
+            .toList();
   }
 
   /** Raises the high-water mark to a value that a row may get, and leaves the position alone. */
@@ -177,19 +193,18 @@ public final class SequenceCounters {
   /** One entry as it was read. It need not exist yet. */
   private record Entry(
       String path, Optional<CatalogEntries.Read<CatalogProto.SequenceCounter>> read) {
-    long mark() {
-      return read.map(entry -> entry.value().getMark()).orElse(0L);
+    CatalogProto.SequenceCounter stored() {
+      return read.map(CatalogEntries.Read::value)
+          .orElse(CatalogProto.SequenceCounter.getDefaultInstance());
     }
 
-    long sets() {
-      return read.map(entry -> entry.value().getSets()).orElse(0L);
+    long mark() {
+      return stored().getMark();
     }
 
     /** Formats 1 and 2 kept one number, which was both the mark and the last one given out. */
     Optional<SequencePosition> position() {
-      CatalogProto.SequenceCounter stored =
-          read.map(CatalogEntries.Read::value)
-              .orElse(CatalogProto.SequenceCounter.getDefaultInstance());
+      CatalogProto.SequenceCounter stored = stored();
       if (stored.hasLast()) {
         return Optional.of(new SequencePosition(stored.getLast(), stored.getCalled()));
       }
@@ -197,9 +212,10 @@ public final class SequenceCounters {
           .filter(_ -> !stored.hasCalled() && mark() > 0);
     }
 
-    StoreOperation replacedBy(long mark, Optional<SequencePosition> position, long sets) {
+    StoreOperation replacedBy(
+        long mark, Optional<SequencePosition> position, CatalogProto.SequenceCounter rest) {
       CatalogProto.SequenceCounter.Builder next =
-          CatalogProto.SequenceCounter.newBuilder().setMark(mark).setSets(sets).setCalled(false);
+          rest.toBuilder().setMark(mark).clearLast().setCalled(false);
       position.ifPresent(at -> next.setLast(at.last()).setCalled(at.called()));
       byte[] data = CatalogEntries.encode(next.build());
       return read.isPresent()
@@ -233,7 +249,7 @@ public final class SequenceCounters {
     }
 
     long sets() {
-      return origin.sets();
+      return origin.stored().getSets();
     }
 
     boolean movePast(GivenValues values) {
@@ -249,19 +265,41 @@ public final class SequenceCounters {
 
     /** Returns whether nobody else has written since the read. The mark is never lowered. */
     boolean write(SequencePosition position, long reached) {
-      return write(position, reached, sets());
+      return write(position, reached, origin.stored());
     }
 
-    boolean write(SequencePosition position, long reached, long sets) {
+    /** Writes a call of setval, with the position that it goes back from, if it does. */
+    boolean set(SequencePosition position, long version) {
+      CatalogProto.SequenceCounter.Builder next = origin.stored().toBuilder().setSets(sets() + 1);
+      SequencePosition left = position();
+      SequenceOptions options = sequence.options();
+      if (left.called()
+          && !left.equals(position)
+          && !options.precedes(left.last(), position.last())) {
+        next.clearSetBacks();
+        origin.stored().getSetBacksList().stream()
+            .filter(earlier -> options.precedes(left.last(), earlier.getLast()))
+            .forEach(next::addSetBacks);
+        next.addSetBacksBuilder().setVersion(version).setLast(left.last());
+        if (next.getSetBacksCount() > MAX_SET_BACKS) {
+          next.getSetBacksBuilder(1).setLast(next.getSetBacks(0).getLast());
+          next.removeSetBacks(0);
+        }
+      }
+      return write(position, 0, next.build());
+    }
+
+    private boolean write(
+        SequencePosition position, long reached, CatalogProto.SequenceCounter ofOrigin) {
       long mark = Math.max(mark(), reached);
       if (!sequence.wasRestarted()) {
-        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), sets)));
+        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), ofOrigin)));
       }
       // The first position stays as it is, since the restart may yet be rolled back.
       return entries.apply(
           List.of(
-              counter.replacedBy(mark, counter.position(), counter.sets()),
-              origin.replacedBy(0, Optional.of(position), sets)));
+              counter.replacedBy(mark, counter.position(), counter.stored()),
+              origin.replacedBy(0, Optional.of(position), ofOrigin)));
     }
   }
 }

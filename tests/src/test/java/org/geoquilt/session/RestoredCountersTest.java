@@ -6,8 +6,10 @@ import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that a restored table's sequence gives none of its numbers again. */
 class RestoredCountersTest {
@@ -40,5 +42,36 @@ class RestoredCountersTest {
 
     assertThat(history.admin().run("INSERT INTO t (v) VALUES (5) RETURNING id"))
         .containsExactly(Integer.toString(5 * step));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void testNumbersFromBeforeASetvalAreNotGivenAgain(int step) throws SQLException {
+    String version =
+        history.commit(
+            "DROP TABLE IF EXISTS t; CREATE SEQUENCE codes INCREMENT " + step,
+            "CREATE TABLE t (code text DEFAULT 'N' || nextval('codes'), v int)",
+            "ALTER SEQUENCE codes OWNED BY t.code; INSERT INTO t (v) VALUES (1), (2)");
+    history.commit(
+        "DELETE FROM t",
+        "SELECT setval('codes', " + step + ", false)",
+        "CALL system.restore_table('t', " + version + ")");
+
+    assertThat(history.admin().run("INSERT INTO t (v) VALUES (3) RETURNING code"))
+        .containsExactly("N" + 3 * step);
+  }
+
+  @Test
+  void testSetvalFromBeforeTheVersionStays() throws SQLException {
+    String version =
+        history.commit(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (id serial); INSERT INTO t VALUES (2147483647)",
+            "DELETE FROM t",
+            "SELECT setval('t_id_seq', 1, false)",
+            "INSERT INTO t DEFAULT VALUES");
+    history.commit("DELETE FROM t", "CALL system.restore_table('t', " + version + ")");
+
+    assertThat(history.admin().run("INSERT INTO t DEFAULT VALUES RETURNING id"))
+        .containsExactly("2");
   }
 }

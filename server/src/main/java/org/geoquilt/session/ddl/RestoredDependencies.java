@@ -207,6 +207,8 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
         Streams.concat(
             replaced.map(positionOf).stream(),
             statesSince(old).map(positionOf).filter(SequencePosition::called),
+            Stream.concat(statesSince(old), Stream.of(latest(old)))
+                .flatMap(each -> counters.leftSince(each, past.version()).stream()),
             boundOfExpiredStates(old).stream());
     Comparator<SequencePosition> ascending = Comparator.comparingLong(SequencePosition::last);
     return Stream.concat(

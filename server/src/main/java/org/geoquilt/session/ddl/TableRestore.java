@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.ColumnIds;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
@@ -75,14 +76,12 @@ public final class TableRestore {
     List<String> arguments = call.arguments();
     PastSnapshot past = context.timeTravel().read(arguments.get(1));
     TableName name =
-        TableName.ofListed(
-            arguments.get(0),
-            each ->
-                context
-                    .namesIn(past.definitions())
-                    .find(each)
-                    .or(() -> context.names().find(each))
-                    .isPresent());
+        inPublicByDefault(
+            TableName.ofListed(
+                arguments.get(0),
+                each ->
+                    Stream.of(context.namesIn(past.definitions()), context.names())
+                        .anyMatch(then -> then.find(inPublicByDefault(each)).isPresent())));
     Table source = find(name, past);
     context.rights().require(authority -> authority.checkOwns(context.rights().current(source)));
     context.rights().requireOnAllRows(Privilege.SELECT, source);
@@ -94,7 +93,9 @@ public final class TableRestore {
                 Table copy =
                     source.withIdentity(
                         identityOfCopy(
-                            source, TableName.ofListed(arguments.get(2), TableName::isQualified)));
+                            source,
+                            inPublicByDefault(
+                                TableName.ofListed(arguments.get(2), TableName::isQualified))));
                 create(source, dependencies(past).copySequences(source, copy));
               } else if (context.names().find(name).isPresent()) {
                 overwrite(past, source, context.writable(name));
@@ -104,6 +105,11 @@ public final class TableRestore {
               context.transaction().checkKeys();
               return new StatementResult.Done("CALL");
             });
+  }
+
+  /** By the search path, a name could mean one schema's table then and another's today. */
+  private static TableName inPublicByDefault(TableName name) {
+    return name.isQualified() ? name : new TableName(TableName.PUBLIC, name.name());
   }
 
   /** Returns the table that had the name then or, if none did, the one that has it today. */
@@ -236,8 +242,8 @@ public final class TableRestore {
   private void overwrite(PastSnapshot past, Table source, Table target) {
     context.rights().require(authority -> authority.checkOwns(context.rights().current(target)));
     if (source.oid() != target.oid()
-        && (source.protection().has(Protection.Option.ROW_SECURITY)
-            || !source.owningRole().equals(target.owningRole()))) {
+        && !new NamesakeTable((Table) past.latest(source), source, target)
+            .guardsAsWell(namespace())) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,
           "another table now has the name \"%s\", and may not protect its rows as they were"
