@@ -46,6 +46,14 @@ final class BackupCommand implements Callable<Integer> {
         RowBar progress = new RowBar()) {
       manifest = new Backup(readers, backup, progress).run(!noSnapshots);
     }
+    manifest
+        .namedSnapshots()
+        .forEach(
+            (name, snapshot) ->
+                snapshot
+                    .gaps()
+                    .forEach(
+                        gap -> System.err.printf("Warning: the snapshot \"%s\" %s%n", name, gap)));
     System.out.printf("Wrote %s to %s.%n", describe(manifest), backup);
     return 0;
   }

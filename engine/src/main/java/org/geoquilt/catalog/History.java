@@ -25,9 +25,14 @@ import org.geoquilt.storage.layer.ChangeLog;
  *     retention is zero
  * @param revisions in the order of their versions. Those up to {@code oldest} are kept only where a
  *     named snapshot needs them
+ * @param wholeSince earlier versions may lack relations, whose definitions were given up early
  */
 public record History(
-    Duration retention, long oldest, List<Revision> revisions, List<NamedSnapshot> snapshots) {
+    Duration retention,
+    long oldest,
+    List<Revision> revisions,
+    List<NamedSnapshot> snapshots,
+    long wholeSince) {
   public static final History NONE =
       new History(Duration.ZERO, Long.MAX_VALUE, List.of(), List.of());
 
@@ -39,6 +44,12 @@ public record History(
   public History {
     revisions = List.copyOf(revisions);
     snapshots = List.copyOf(snapshots);
+  }
+
+  /** Makes a history of which nothing was given up early. */
+  public History(
+      Duration retention, long oldest, List<Revision> revisions, List<NamedSnapshot> snapshots) {
+    this(retention, oldest, revisions, snapshots, 0);
   }
 
   /** Returns the history after the commit of this version has made one namespace from the other. */
@@ -72,14 +83,16 @@ public record History(
                                     .filter(
                                         table ->
                                             appended.contains(table.id())
-                                                && LOADERS_STAGING_TABLE
-                                                    .matcher(table.name())
-                                                    .matches()
+                                                && isLoadersStagingTable(table)
                                                 && !isInASnapshot(table))
                                     .isPresent()
                                 ? revision.withoutRows()
                                 : revision))
             .toList());
+  }
+
+  static boolean isLoadersStagingTable(Table table) {
+    return LOADERS_STAGING_TABLE.matcher(table.name()).matches();
   }
 
   static boolean isTemporary(CatalogObject object, Namespace namespace) {
@@ -111,7 +124,7 @@ public record History(
   }
 
   public History withRevisions(List<Revision> others) {
-    return new History(retention, oldest, others, snapshots);
+    return new History(retention, oldest, others, snapshots, wholeSince);
   }
 
   /** The dropped, truncated and rewritten tables whose rows are kept, as they were at their end. */
@@ -159,9 +172,21 @@ public record History(
     return version >= oldest || snapshots.stream().anyMatch(named -> named.version() == version);
   }
 
+  /** Records that definitions which the versions before this one had were given up early. */
+  public History lackingBefore(long version) {
+    return new History(retention, oldest, revisions, snapshots, Math.max(wholeSince, version));
+  }
+
+  /** Whether a version that is kept may have lost whole relations. A named one loses none. */
+  public boolean mayLackRelationsOf(long version) {
+    return version < wholeSince
+        && snapshots.stream()
+            .noneMatch(named -> named.version() == version && !named.mayLackRelations());
+  }
+
   /** Sets the retention. If history was off, it begins with this version. */
   public History withRetention(Duration other, long latest) {
-    return new History(other, Math.min(oldest, latest), revisions, snapshots)
+    return new History(other, Math.min(oldest, latest), revisions, snapshots, wholeSince)
         .expiring(other.isZero() ? Long.MAX_VALUE : 0);
   }
 
@@ -174,7 +199,7 @@ public record History(
         .values()
         .forEach(ofObject -> kept.addAll(needed(ofObject, first)));
     kept.sort(Comparator.comparingLong(Revision::version).thenComparingLong(Revision::oid));
-    return new History(retention, first, kept, snapshots);
+    return new History(retention, first, kept, snapshots, wholeSince);
   }
 
   /**
@@ -261,12 +286,16 @@ public record History(
           null);
     }
     return new History(
-        retention, oldest, revisions, Stream.concat(snapshots.stream(), Stream.of(added)).toList());
+        retention,
+        oldest,
+        revisions,
+        Stream.concat(snapshots.stream(), Stream.of(added)).toList(),
+        wholeSince);
   }
 
   public History withoutSnapshot(String name) {
     List<NamedSnapshot> others = new ArrayList<>(snapshots);
     others.remove(snapshot(name));
-    return new History(retention, oldest, revisions, others).expiring(0);
+    return new History(retention, oldest, revisions, others, wholeSince).expiring(0);
   }
 }

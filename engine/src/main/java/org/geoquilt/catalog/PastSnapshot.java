@@ -168,10 +168,8 @@ public final class PastSnapshot {
    */
   public Snapshot definitionsForDump() {
     Namespace namespace = definitions.namespace();
-    for (Table table : definitions.tables()) {
-      if (PastSnapshot.isPast(table.id()) && !latestRows.containsKey(new Generation(table))) {
-        namespace = withoutReaders(table, namespace);
-      }
+    for (Table table : tablesWithoutRows()) {
+      namespace = withoutReaders(table, namespace);
     }
     return definitions
         .withVersion(version)
@@ -185,6 +183,31 @@ public final class PastSnapshot {
                                 table.owner(),
                                 table.protection().withGrants(List.of()).withPolicies(List.of())))
                     .toList()));
+  }
+
+  private List<Table> tablesWithoutRows() {
+    return definitions.tables().stream()
+        .filter(
+            table ->
+                isPast(table.id())
+                    && table.storesRows()
+                    && !latestRows.containsKey(new Generation(table)))
+        .toList();
+  }
+
+  /** Returns a phrase for each thing that history has given up of this version. */
+  public List<String> gaps() {
+    return Stream.concat(
+            tablesWithoutRows().stream()
+                .filter(table -> !History.isLoadersStagingTable(table))
+                .map(
+                    table ->
+                        "lacks the table %s.%s and its views"
+                            .formatted(
+                                definitions.namespace().schemaOf(table).name(), table.name())),
+            Stream.of("may lack relations whose definitions history had given up")
+                .filter(_ -> present.history().mayLackRelationsOf(version)))
+        .toList();
   }
 
   /** Returns one of the objects as it is today, or as it was when it was dropped. */

@@ -73,12 +73,14 @@ final class HistoryMessages {
         CatalogProto.HistoryIndex.newBuilder()
             .setRetentionSeconds(history.retention().toSeconds())
             .setOldest(history.oldest())
+            .setWholeSince(history.wholeSince())
             .addAllRevisionRuns(Lists.transform(runs, Chunk::id));
     for (NamedSnapshot named : history.snapshots()) {
       index
           .addSnapshotsBuilder()
           .setName(named.name())
           .setVersion(named.version())
+          .setMayLackRelations(named.mayLackRelations())
           .setCreatedMicros(ChronoUnit.MICROS.between(Instant.EPOCH, named.createdAt()));
     }
     return index.build();
@@ -130,7 +132,9 @@ final class HistoryMessages {
                 new NamedSnapshot(
                     named.getName(),
                     named.getVersion(),
-                    Instant.EPOCH.plus(named.getCreatedMicros(), ChronoUnit.MICROS))));
+                    Instant.EPOCH.plus(named.getCreatedMicros(), ChronoUnit.MICROS),
+                    named.getMayLackRelations())),
+        index.getWholeSince());
   }
 
   static List<Revision> revisions(CatalogProto.RevisionRun run) {

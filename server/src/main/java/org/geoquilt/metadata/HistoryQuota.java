@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,9 +39,17 @@ public record HistoryQuota(long maxRetiredTables, long maxCharacters) {
     History fewerRows =
         evict(history, HistoryQuota::retiredTables, maxRetiredTables, Revision::withoutRows);
     History rest = evict(fewerRows, HistoryQuota::characters, maxCharacters, HistoryQuota::blank);
-    return rest.equals(history)
-        ? history
-        : withoutRepeatedBlanks(rest).withoutUnreachable(latest.namespace());
+    if (rest.equals(history)) {
+      return history;
+    }
+    long lastBlanked =
+        Sets.difference(Set.copyOf(rest.revisions()), Set.copyOf(fewerRows.revisions())).stream()
+            .mapToLong(Revision::version)
+            .max()
+            .orElse(0);
+    return withoutRepeatedBlanks(rest)
+        .withoutUnreachable(latest.namespace())
+        .lackingBefore(lastBlanked);
   }
 
   private static long retiredTables(Revision revision) {

@@ -42,14 +42,14 @@ public final class LabelLookup {
    */
   public Optional<LoadRecord> committed(String label) {
     Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
-    Optional<CatalogProto.Load> last = numbered.flatMap(this::lastLoad);
-    if (last.isPresent()) {
-      long number = numbered.get().number();
-      return last.filter(load -> number > 0 && number <= ProducerRecords.labelOf(load).number())
-          .map(LoadRecords::committed);
-    }
+    long number = numbered.map(ProducerLabel::number).orElse(0L);
     return load(LoadRecords.labelPath(label))
         .or(() -> archive.find(label, stored.get(LabelArchive.SIZE)))
+        .or(
+            () ->
+                numbered
+                    .flatMap(this::lastLoad)
+                    .filter(load -> number > 0 && number <= ProducerRecords.labelOf(load).number()))
         .map(LoadRecords::committed);
   }
 

@@ -68,6 +68,16 @@ public record LoadRecord(
     return belongsTo(writer) ? alreadyCommitted() : takenByAnother();
   }
 
+  /** Returns the error for a writer who cannot have sent this load, whose user is not known. */
+  public SqlException takenByUnknownUser() {
+    return new SqlException(
+        SqlState.DUPLICATE_OBJECT,
+        "load label \"%s\" was committed by a loader whom an earlier release did not record"
+            .formatted(label),
+        "Nothing was stored. Unless that load was this one, use another name.",
+        null);
+  }
+
   private SqlException takenByAnother() {
     Optional<ProducerLabel> numbered = ProducerLabel.parse(label);
     return new SqlException(

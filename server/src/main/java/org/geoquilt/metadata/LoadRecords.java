@@ -198,15 +198,38 @@ public final class LoadRecords {
    * own ids and versions are ignored. A backup that was made at the quota is somewhat over it.
    */
   public void restore(long restore, List<LoadRecord> labelled) {
-    archive.checkRoom(2 * LabelArchive.QUOTA_BYTES);
-    Map<Boolean, List<CatalogProto.Load>> ofProducers =
+    Map<Boolean, List<LoadRecord>> ofProducers =
         labelled.stream()
-            .map(load -> message(load).toBuilder().setId(restore).clearVersion().build())
             .collect(
-                Collectors.partitioningBy(
-                    load -> ProducerLabel.parse(load.getLabel()).isPresent()));
-    archive.addRestored(ofProducers.get(false));
-    producers.addRestored(ofProducers.get(true));
+                Collectors.partitioningBy(load -> ProducerLabel.parse(load.label()).isPresent()));
+    restorePlain(restore, ofProducers.get(false));
+    producers.addRestored(pending(restore, ofProducers.get(true)));
+  }
+
+  /** Does the same for labels that are no producer's, whatever their form. */
+  public void restorePlain(long restore, List<LoadRecord> labelled) {
+    archive.checkRoom(2 * LabelArchive.QUOTA_BYTES);
+    archive.addRestored(pending(restore, labelled));
+  }
+
+  private static List<CatalogProto.Load> pending(long restore, List<LoadRecord> labelled) {
+    return labelled.stream()
+        .map(load -> message(load).toBuilder().setId(restore).clearVersion().build())
+        .toList();
+  }
+
+  /** Returns the labels that look like a producer's, but are older than producers are. */
+  public List<LoadRecord> plainLabelsInProducerForm() {
+    String prefix = labelPath("producer:");
+    List<String> paths =
+        entries.store().list(CatalogEntries.LABELS).stream()
+            .map(name -> CatalogEntries.path(CatalogEntries.LABELS, name))
+            .filter(path -> path.startsWith(prefix))
+            .toList();
+    return Stream.concat(entries.values(paths, CatalogProto.Load.parser()).stream(), archive.all())
+        .filter(load -> ProducerLabel.parse(load.getLabel()).isPresent())
+        .map(LoadRecords::committed)
+        .toList();
   }
 
   /** Forgets the labels that were committed before this version, so that they can be used again. */

@@ -2,9 +2,13 @@ package org.geoquilt.session;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.NamedSnapshot;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -14,11 +18,13 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.session.state.AsOf;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.Notice;
 
 /**
  * The procedures that name and release snapshots, and give history up. Each is a commit of its own.
  */
-record HistoryProcedures(Catalog catalog, Transaction transaction, boolean inBlock) {
+record HistoryProcedures(
+    Catalog catalog, Transaction transaction, boolean inBlock, Consumer<Notice> notices) {
   private static final int MAX_NAME_LENGTH = 63;
 
   /** Names a point in history, or the latest version if the point is empty. */
@@ -29,16 +35,27 @@ record HistoryProcedures(Catalog catalog, Transaction transaction, boolean inBlo
           "a snapshot's name must have 1 to %d characters, and must not be a number or begin with a date"
               .formatted(MAX_NAME_LENGTH));
     }
+    Set<String> told = new HashSet<>();
     commit(
         "system.create_snapshot",
         name,
         latest -> {
           long version =
               point.isEmpty() ? latest.version() : AsOf.parse(point).resolve(latest, catalog);
+          for (String gap : new PastSnapshot(latest, version).gaps()) {
+            if (told.add(gap)) {
+              notices.accept(
+                  new Notice(Notice.Severity.WARNING, SqlState.WARNING, "the snapshot " + gap));
+            }
+          }
           return latest
               .history()
               .withSnapshot(
-                  new NamedSnapshot(name, version, Instant.now().truncatedTo(ChronoUnit.MICROS)));
+                  new NamedSnapshot(
+                      name,
+                      version,
+                      Instant.now().truncatedTo(ChronoUnit.MICROS),
+                      latest.history().mayLackRelationsOf(version)));
         });
   }
 

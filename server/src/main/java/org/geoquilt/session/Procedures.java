@@ -46,7 +46,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
     transaction.access().confirm();
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
-    HistoryProcedures history = new HistoryProcedures(services.catalog(), transaction, inBlock);
+    HistoryProcedures history =
+        new HistoryProcedures(services.catalog(), transaction, inBlock, notices);
     switch (signature(call)) {
       case "system.rebalance/0" -> control.rebalance(checkpoint);
       case "system.drain/1" -> control.drain(arguments.getFirst(), checkpoint);
@@ -121,7 +122,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                     events.size() + " records"));
         services.catalog().audit().restore(events);
       }
-      case "system.restore_labels/fives" -> {
+      case "system.restore_labels/fives", "system.restore_plain_labels/fives" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
 
@@ -129,7 +130,11 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
             Lists.partition(arguments, 5).stream()
                 .map(fields -> label(fields, context.names()))
                 .toList();
-        services.catalog().loadRecords().restore(load.id(), labels);
+        if (call.procedure().equals("system.restore_labels")) {
+          services.catalog().loadRecords().restore(load.id(), labels);
+        } else {
+          services.catalog().loadRecords().restorePlain(load.id(), labels);
+        }
       }
       default ->
           throw new SqlException(
@@ -172,7 +177,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
   private static String signature(Statement.Call call) {
     int count = call.arguments().size();
     boolean pairs = call.procedure().equals("system.append") && count > 0 && count % 2 == 0;
-    boolean fives = call.procedure().equals("system.restore_labels") && count % 5 == 0;
+    boolean fives = call.procedure().matches("system\\.restore_(plain_)?labels") && count % 5 == 0;
     if (call.procedure().equals("system.restore_audit") && count % AuditView.COLUMNS == 0) {
       return call.procedure() + "/nines";
     }

@@ -3,8 +3,11 @@ package org.geoquilt.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.client.backup.Restore;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 
@@ -48,5 +51,28 @@ class RestoredLabelsTest extends RestoreFixture {
     }
     assertThatThrownBy(() -> load("june")).hasFieldOrPropertyWithValue("SQLState", "23G01");
     load("producer:feed:3");
+  }
+
+  @Test
+  void testLoadsThatCameAfterTheBackupAreNamed() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("monday");
+    load("producer:collar:1");
+    trip.backUp(backup);
+    load("tuesday");
+    load("producer:collar:2");
+    trip.empty();
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add).run();
+    } finally {
+      sql.run("CALL system.forget_producer('collar')");
+    }
+
+    assertThat(remarks)
+        .singleElement()
+        .asString()
+        .contains("2 ", "tuesday", "producer:collar:2")
+        .doesNotContain("monday");
   }
 }

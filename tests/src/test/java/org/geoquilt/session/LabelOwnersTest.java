@@ -169,4 +169,30 @@ class LabelOwnersTest {
     assertThat(ann.run("SELECT rows FROM system.loads WHERE label = '" + name + "'"))
         .containsExactly("2");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", "ALTER TABLE t RENAME TO made"})
+  void testRebuildTakesTheLabelThoughNoRowStays(String removal) throws SQLException {
+    String rebuild =
+        "SET geoquilt.load_label = '%s'; BEGIN; CREATE TABLE kept AS SELECT * FROM t WHERE n > 5; %s; ALTER TABLE kept RENAME TO t; COMMIT"
+            .formatted(name, removal);
+    ann.run("INSERT INTO t VALUES (1)");
+    ann.run(rebuild);
+
+    assertThat(ann.failure(rebuild)).isEqualTo(COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LIMIT 0", "WHERE false", "WHERE 1 = 0"})
+  void testReplacementByAMereDefinitionLeavesLabelToNextLoad(String none) throws SQLException {
+    ann.run("SET geoquilt.load_label = '" + name + "'");
+    ann.run(
+        "CREATE TABLE kept AS SELECT * FROM t "
+            + none
+            + "; DROP TABLE t; ALTER TABLE kept RENAME TO t");
+    ann.copy("t", "1\n2\n");
+
+    assertThat(ann.run("SELECT rows FROM system.loads WHERE label = '" + name + "'"))
+        .containsExactly("2");
+  }
 }

@@ -82,6 +82,8 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
         Set.copyOf(
             TextResults.rows(
                 readers.first(), "SELECT name, unnest(unchanged_tables) FROM system.snapshots"));
+    List<List<String>> gaps =
+        TextResults.rows(readers.first(), "SELECT name, unnest(gaps) FROM system.snapshots");
     for (List<String> named :
         TextResults.rows(
             readers.first(), "SELECT name, version, created_at FROM system.snapshots")) {
@@ -100,7 +102,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
               List.of(),
               List.of(),
               dependencies(),
-              List.of(),
+              gaps.stream().filter(gap -> gap.getFirst().equals(name)).map(List::getLast).toList(),
               Map.of()));
     }
     return snapshots;
@@ -124,7 +126,9 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
 
   private void requireThisRelease() throws SQLException {
     if (TextResults.values(
-            readers.first(), "SELECT name FROM pg_settings WHERE name = 'geoquilt.as_of'")
+            readers.first(),
+            "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
+                + " WHERE nspname = 'system' AND relname = 'dependencies'")
         .isEmpty()) {
       throw new IllegalStateException(
           "the cluster runs an earlier release; back it up with that release's command");

@@ -112,6 +112,10 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
     SavedLabel.restoreAll(connection, manifest.labels());
+    if (selection.equals(RestoreSelection.EVERYTHING)) {
+      SavedLabel.remarkOnLaterLoads(connection, manifest.labels()).ifPresent(said::add);
+    }
+    manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     said.addAll(ofRoles);

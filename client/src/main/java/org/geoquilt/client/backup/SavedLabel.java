@@ -2,11 +2,16 @@ package org.geoquilt.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,26 +25,43 @@ import org.geoquilt.data.format.Quoting;
  * still refused. A field that is not known is empty.
  *
  * @param tables an array in SQL's text form
+ * @param plain whether it is known to be no producer's, though it may have that form. Releases
+ *     before 0.3 had no producers
  */
-public record SavedLabel(String label, String rows, String user, String digest, String tables) {
+public record SavedLabel(
+    String label, String rows, String user, String digest, String tables, boolean plain) {
   private static final int LABELS_A_CALL = 5000;
+  private static final int LABELS_IN_A_REMARK = 10;
   private static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
 
   /** Returns the labels of the loads that this version of the catalog shows. */
   static List<SavedLabel> readAll(Connection connection, long snapshot) throws SQLException {
+    List<SavedLabel> labels = new ArrayList<>();
     // The producers come first, since their numbers at the snapshot are known only for a while.
-    String producers =
-        "SELECT 'producer:' || name || ':' || number::text, '', coalesce(user_name, ''), '', '{}'"
-            + " FROM system.producers";
-    String loads =
-        "SELECT label, coalesce(rows::text, ''), coalesce(user_name, ''), coalesce(digest, ''), tables"
-            + " FROM system.loads WHERE label <> '' AND version <= "
-            + snapshot;
-    return Stream.concat(
-            TextResults.rows(connection, producers).stream(),
-            TextResults.rows(connection, loads).stream())
-        .map(row -> new SavedLabel(row.get(0), row.get(1), row.get(2), row.get(3), row.get(4)))
-        .toList();
+    for (String query :
+        List.of(
+            "SELECT 'producer:' || name || ':' || number::text, '', coalesce(user_name, ''), '', '{}', false FROM system.producers",
+            "SELECT label, coalesce(rows::text, ''), coalesce(user_name, ''), coalesce(digest, ''), tables, false FROM system.loads WHERE label <> '' AND version <= "
+                + snapshot,
+            "SELECT label, '', coalesce(user_name, ''), '', '{}', true FROM system.plain_labels")) {
+      for (List<String> row : TextResults.rows(connection, query)) {
+        labels.add(
+            new SavedLabel(
+                row.get(0),
+                row.get(1),
+                row.get(2),
+                row.get(3),
+                row.get(4),
+                row.get(5).startsWith("t")));
+      }
+    }
+    Set<String> plain =
+        labels.stream()
+            .filter(SavedLabel::plain)
+            .map(SavedLabel::label)
+            .collect(Collectors.toSet());
+    labels.removeIf(each -> !each.plain && plain.contains(each.label));
+    return labels;
   }
 
   /**
@@ -49,39 +71,99 @@ public record SavedLabel(String label, String rows, String user, String digest, 
   static void restoreAll(Connection connection, List<SavedLabel> labels) throws SQLException {
     Set<String> unfinished =
         BulkLoad.unfinishedStepsAmong(Lists.transform(labels, SavedLabel::label));
-    List<SavedLabel> kept =
+    Map<Boolean, List<SavedLabel>> byForm =
         labels.stream()
-            .filter(each -> !unfinished.contains(each.label) && !each.isLoadOfProducer())
-            .toList();
+            .filter(each -> !unfinished.contains(each.label))
+            .collect(Collectors.partitioningBy(each -> PRODUCER.matcher(each.label).matches()));
+    call(connection, "system.restore_labels", byForm.get(false));
+    call(connection, "system.restore_labels", positionsAmong(byForm.get(true)));
+    call(
+        connection,
+        "system.restore_plain_labels",
+        byForm.get(true).stream().filter(SavedLabel::plain).toList());
+  }
+
+  /**
+   * Returns where each producer stands, which is saved without rows. Its loads stay on record after
+   * it is forgotten, so they tell only its user, whom release 0.3.0 did not save with the position.
+   */
+  private static List<SavedLabel> positionsAmong(List<SavedLabel> numbered) {
+    Map<String, String> users = new HashMap<>();
+    numbered.stream()
+        .filter(each -> !each.rows.isEmpty())
+        .forEach(each -> users.put(each.label, each.user));
+    return Stream.concat(
+            numbered.stream().filter(each -> each.rows.isEmpty() && !each.plain),
+            unbrokenRuns(numbered))
+        .map(
+            each ->
+                each.user.isEmpty()
+                    ? new SavedLabel(
+                        each.label, "", users.getOrDefault(each.label, ""), "", "{}", false)
+                    : each)
+        .toList();
+  }
+
+  /** Returns the plain labels that count up from 1, so that their feed can go on as a producer. */
+  private static Stream<SavedLabel> unbrokenRuns(List<SavedLabel> numbered) {
+    Map<String, SavedLabel> plain = new HashMap<>();
+    numbered.stream().filter(SavedLabel::plain).forEach(each -> plain.put(each.label, each));
+    return plain.keySet().stream()
+        .filter(label -> label.endsWith(":1"))
+        .map(first -> first.substring(0, first.length() - 1))
+        .flatMap(
+            prefix ->
+                Stream.iterate(1, n -> plain.containsKey(prefix + n), n -> n + 1)
+                    .map(n -> plain.get(prefix + n)));
+  }
+
+  private static void call(Connection connection, String procedure, List<SavedLabel> labels)
+      throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      for (List<SavedLabel> some : Lists.partition(kept, LABELS_A_CALL)) {
+      for (List<SavedLabel> some : Lists.partition(labels, LABELS_A_CALL)) {
         statement.execute(
             some.stream()
                 .flatMap(
                     each -> Stream.of(each.label, each.rows, each.user, each.digest, each.tables))
                 .map(Quoting::literal)
-                .collect(Collectors.joining(", ", "CALL system.restore_labels(", ")")));
+                .collect(Collectors.joining(", ", "CALL " + procedure + "(", ")")));
       }
     }
   }
 
   /**
-   * Whether this is one of a producer's loads, and not its position, which has no rows. The loads
-   * stay on record after their producer is forgotten, so they must not decide where it stands.
+   * Returns a remark if the cluster has labels that the backup lacks, of loads whose tables are all
+   * gone. A label loads only once, so those loads would be refused if they were sent again.
    */
-  private boolean isLoadOfProducer() {
-    return !rows.isEmpty() && !user.isEmpty() && PRODUCER.matcher(label).matches();
+  static Optional<String> remarkOnLaterLoads(Connection connection, List<SavedLabel> saved)
+      throws SQLException {
+    Set<String> known = Set.copyOf(Lists.transform(saved, SavedLabel::label));
+    List<String> later =
+        TextResults.values(
+                connection,
+                "SELECT label FROM system.loads WHERE label <> '' AND cardinality(tables) = 0 ORDER BY version")
+            .stream()
+            .filter(label -> !known.contains(label))
+            .toList();
+    return Optional.of(
+            "Warning: the backup lacks %d labelled loads whose tables are gone. Their labels stay committed, so send them again under new ones: %s"
+                .formatted(
+                    later.size(), String.join(", ", Iterables.limit(later, LABELS_IN_A_REMARK))))
+        .filter(_ -> !later.isEmpty());
   }
 
-  /** Formats 1 and 2 have only the label's text. */
+  /** Formats 1 and 2 have only the label's text. A load without a user is of release 0.1. */
   static SavedLabel of(JsonNode json) {
+    String rows = json.path("rows").asText();
+    String user = json.path("user").asText();
     return new SavedLabel(
         (json.isTextual() ? json : json.path("label")).asText(),
-        json.path("rows").asText(),
-        json.path("user").asText(),
+        rows,
+        user,
         json.path("digest").asText(),
-        json.path("tables").asText("{}"));
+        json.path("tables").asText("{}"),
+        json.isTextual() || json.path("plain").asBoolean() || (user.isEmpty() && !rows.isEmpty()));
   }
 
   void writeTo(ObjectNode json) {
@@ -90,5 +172,8 @@ public record SavedLabel(String label, String rows, String user, String digest, 
         .put("user", user)
         .put("digest", digest)
         .put("tables", tables);
+    if (plain) {
+      json.put("plain", true);
+    }
   }
 }

@@ -84,7 +84,7 @@ public final class Transaction implements AutoCloseable {
     this.settings = settings;
     audit = new TransactionAudit(access);
     locks = services.locks().begin();
-    label = new TransactionLabel(services.catalog(), settings, access.name());
+    label = new TransactionLabel(services.catalog(), settings, access);
     snapshots = new TransactionSnapshots(access::pin, this::readFrom);
     guards = new TableGuards(this, snapshots);
     commit = new TransactionCommit(services, access, rights, label, audit);

@@ -8,11 +8,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LabelLookup;
+import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
 
 /**
@@ -27,6 +30,7 @@ final class TransactionLabel {
 
   private final Catalog catalog;
   private final Settings settings;
+  private final AccessControl access;
 
   /** The user who has logged in owns the label, whatever role the session has set. */
   private final String user;
@@ -43,10 +47,11 @@ final class TransactionLabel {
   /** The lookup that found it so. */
   private LabelLookup lookup;
 
-  TransactionLabel(Catalog catalog, Settings settings, String user) {
+  TransactionLabel(Catalog catalog, Settings settings, AccessControl access) {
     this.catalog = catalog;
     this.settings = settings;
-    this.user = user;
+    this.access = access;
+    user = access.name();
   }
 
   /** Returns the label, or null. It fails if the transaction has been given a second one. */
@@ -68,6 +73,7 @@ final class TransactionLabel {
     Optional<String> failed = settings.failedLoadLabel();
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
       LabelLookup found = catalog.loadRecords().lookUp(List.of(label));
+      found.committed(label).ifPresent(this::checkMayOwn);
       found.checkNotCommitted(label, user);
       lookup = found;
       checked = label;
@@ -81,6 +87,17 @@ final class TransactionLabel {
           null);
     }
     checked = label;
+  }
+
+  /**
+   * Fails with 42710 if the load has no user, and this one was no loader when it was recorded. Such
+   * loads are older than any transaction, so a commit need not ask again.
+   */
+  private void checkMayOwn(LoadRecord load) {
+    if (load.user() == null
+        && !access.roles().at(load.version()).authorityOf(user).holds(Role.LOADER)) {
+      throw load.takenByUnknownUser();
+    }
   }
 
   void noteRowsOf(List<TableName> tables) {

@@ -41,6 +41,7 @@ import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.session.system.HistoryViews;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
+import org.geoquilt.session.system.PlainLabelsView;
 import org.geoquilt.session.system.ProducersView;
 import org.geoquilt.session.system.SchemaDump;
 import org.geoquilt.session.system.SequenceFunctions;
@@ -388,6 +389,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       own.add(PgSettings.view(settings));
       own.add(
           new ProducersView(services.catalog().loadRecords().producers(), this::snapshot).view());
+      own.add(new PlainLabelsView(services.catalog().loadRecords()).view());
       own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
       own.addAll(new HistoryViews(services.catalog().times(), this::latestDefinitions).views());
       own.add(new PgStatActivity(services, transaction.access()).view());

@@ -26,7 +26,7 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
         new SystemView(
             "system",
             "snapshots",
-            "name text, version int8, created_at timestamptz, unchanged_tables _text",
+            "name text, version int8, created_at timestamptz, unchanged_tables _text, gaps _text",
             this::snapshots));
   }
 
@@ -46,12 +46,15 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
     Snapshot present = latest.get();
     return present.history().snapshots().stream()
         .map(
-            named ->
-                row(
-                    named.name(),
-                    named.version(),
-                    AuditView.micros(named.createdAt()),
-                    unchangedTables(new PastSnapshot(present, named.version()))));
+            named -> {
+              PastSnapshot past = new PastSnapshot(present, named.version());
+              return row(
+                  named.name(),
+                  named.version(),
+                  AuditView.micros(named.createdAt()),
+                  unchangedTables(past),
+                  past.gaps());
+            });
   }
 
   /**
