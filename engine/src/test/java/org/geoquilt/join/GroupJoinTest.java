@@ -54,7 +54,8 @@ class GroupJoinTest {
   void testGroupJoinChangesNoAnswerOrError() {
     List<Trial> trials =
         LongStream.range(0, SEEDS).parallel().mapToObj(seed -> new Trial(seed).run()).toList();
-    assertThat(trials.stream().mapToLong(trial -> trial.groupJoined).sum()).isPositive();
+    assertThat(trials.stream().mapToLong(trial -> trial.groupJoined).sum())
+        .isGreaterThan(2 * SEEDS);
 
     assertThat(trials.stream().mapToLong(trial -> trial.failed).sum()).isBetween(1L, 2 * SEEDS);
   }
@@ -95,7 +96,7 @@ class GroupJoinTest {
     }
 
     Trial run() {
-      for (int query = 0; query < 6; query++) {
+      for (int query = 0; query < 10; query++) {
         Aggregate grouping = grouping(star());
         String expected =
             outcome(

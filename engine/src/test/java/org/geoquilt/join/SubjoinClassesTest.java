@@ -39,7 +39,8 @@ class SubjoinClassesTest {
   void testSharedSubjoinsChangeNoAnswer() {
     long sharing =
         LongStream.range(0, SEEDS).parallel().filter(SubjoinClassesTest::agreesAndShares).count();
-    assertThat(sharing).isPositive();
+
+    assertThat(sharing).isGreaterThan(SEEDS / 8);
   }
 
   private static boolean agreesAndShares(long seed) {

@@ -46,6 +46,9 @@ public enum LayoutDrift {
    */
   private static final int TILES_PER_COMPARISON = 8;
 
+  /** A run also has this many sampled keys on average, so that chance moves it by a twentieth. */
+  private static final long KEYS_PER_COMPARISON = 512;
+
   /**
    * Judges a layout by all the rows that it holds or is about to, and the host of each worker it
    * may use.
@@ -65,14 +68,19 @@ public enum LayoutDrift {
     double tileLimit = MOST_TILE_WEIGHT * TileSplitter.limit(total, workers.size(), minTiles);
     double[] weights = rows.weigh(layout.cells());
     double heaviest = 0;
-    double[] errors = new double[Math.ceilDiv(weights.length, TILES_PER_COMPARISON)];
+    int run =
+        Math.clamp(
+            KEYS_PER_COMPARISON * weights.length / Math.max(1, rows.keys().length),
+            TILES_PER_COMPARISON,
+            Integer.MAX_VALUE);
+    double[] errors = new double[Math.ceilDiv(weights.length, run)];
     for (int position = 0; position < weights.length; position++) {
       Tile tile = layout.tiles().get(position);
       if (weights[position] > tileLimit && rows.divides(tile.cell())) {
         return PLACEMENT;
       }
       heaviest = Math.max(heaviest, weights[position]);
-      errors[position / TILES_PER_COMPARISON] += weights[position] - tile.weight();
+      errors[position / run] += weights[position] - tile.weight();
     }
     double[] loads = loadsOfRegions(layout, weights, groups);
     double mean = Arrays.stream(loads).average().orElseThrow();

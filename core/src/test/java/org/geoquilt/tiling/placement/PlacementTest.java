@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.tiling.Layout;
@@ -142,10 +143,10 @@ class PlacementTest {
 
   @Test
   void testSamplingNoiseDoesNotChangeTheWeights() {
-    Layout layout = Clouds.placed(Clouds.square(0, 0, 8, 1e7), 6);
+    Layout layout = Clouds.placed(Clouds.square(0, 0, 8, 1e7), 24);
     Sample drawnAgain = Clouds.square(1e-9, 0, 8, 1e7);
 
-    assertThat(LayoutDrift.of(layout, drawnAgain, Clouds.hosts(6, 1), 0))
+    assertThat(LayoutDrift.of(layout, drawnAgain, Clouds.hosts(24, 1), 0))
         .isEqualTo(LayoutDrift.NONE);
   }
 
@@ -190,5 +191,11 @@ class PlacementTest {
       }
     }
     return runs;
+  }
+
+  @Test
+  @KnownBug(name = "work-is-not-equal", failsWith = "to be less than")
+  void testThirtyTwoWorkersAreAsEvenAsOthers() {
+    assertThat(fullestWorker(Clouds.placed(SKEWED, 32))).isLessThan(1.07);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Shard;
@@ -202,5 +203,21 @@ class ShardMovesTest {
         .isLessThanOrEqualTo(fresh.replicaSets().size() + 2);
     assertThat(borders(layout) / borders(fresh)).as("borders").isLessThan(1.35);
     assertThat(busiestReader(layout)).as("the busiest reader").isLessThan(1.08);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8,1", "8,3", "8,9", "3,1", "32,1"})
+  void testNewWorkerLeavesTheLoadWithinATwentieth(int workers, int domains) {
+    Layout grown = moved(fresh(Clouds.hosts(workers, domains)), Clouds.hosts(workers + 1, domains));
+
+    assertThat(busiestReader(grown)).isLessThan(1.05);
+    assertThat(LayoutFigures.fullestWorker(grown)).isLessThanOrEqualTo(1.05);
+  }
+
+  /** The new worker completes a group of mirrors. */
+  @Test
+  @KnownBug(name = "growth-copies-too-much", failsWith = "to be less than")
+  void testThirtyThirdWorkerCostsAtMostTwiceItsShare() {
+    testOneWorkerComesOrGoesForAtMostTwiceItsShare(32, 1);
   }
 }
