@@ -19,13 +19,15 @@ import org.geoquilt.storage.layer.LayerReport;
  * @param incarnation of the disk: a new one is drawn whenever the worker starts on it
  * @param coverage for each part of a load, the union of its segments' coverage
  * @param damaged the files that it has set aside, by name, each with its part
+ * @param freeBytes what may still be written to it
  */
 public record Inventory(
     long incarnation,
     long bytes,
     Map<Long, KeyRanges> coverage,
     Map<String, Long> damaged,
-    LayerReport layers) {
+    LayerReport layers,
+    long freeBytes) {
   public Inventory {
     coverage = Map.copyOf(coverage);
     damaged = Map.copyOf(damaged);
@@ -33,7 +35,7 @@ public record Inventory(
 
   /** Of a disk that has no layers. */
   public Inventory(long incarnation, long bytes, Map<Long, KeyRanges> coverage) {
-    this(incarnation, bytes, coverage, Map.of(), LayerReport.NONE);
+    this(incarnation, bytes, coverage, Map.of(), LayerReport.NONE, 0);
   }
 
   /** The keys of a part's footprint at which this disk has no segment of it. */

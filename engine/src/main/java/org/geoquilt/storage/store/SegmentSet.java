@@ -77,7 +77,11 @@ final class SegmentSet {
 
   /** The ids of corrupt files and of spools are listed too, so that clean-up finds them. */
   Inventory inventory(
-      long incarnation, Map<String, Long> damaged, List<Long> spools, LayerReport layers) {
+      long incarnation,
+      Map<String, Long> damaged,
+      List<Long> spools,
+      LayerReport layers,
+      long freeBytes) {
     Map<Long, KeyRanges> coverage = new HashMap<>();
     Iterables.concat(damaged.values(), spools).forEach(part -> coverage.put(part, KeyRanges.NONE));
     byPart.forEach((part, segments) -> coverage.put(part, coverage(segments)));
@@ -87,6 +91,7 @@ final class SegmentSet {
         all().stream().mapToLong(StoredSegment::bytes).sum(),
         coverage,
         damaged,
-        layers);
+        layers,
+        freeBytes);
   }
 }

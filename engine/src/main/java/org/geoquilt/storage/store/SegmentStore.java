@@ -215,8 +215,9 @@ public final class SegmentStore implements AutoCloseable {
     LayerReport report = compactor.report();
     Map<String, Long> damaged = directory.quarantined();
     List<Long> writes = List.copyOf(spools.writes());
+    long freeBytes = directory.scratch().freeBytes();
     synchronized (this) {
-      return segmentSet.inventory(incarnation, damaged, writes, report);
+      return segmentSet.inventory(incarnation, damaged, writes, report, freeBytes);
     }
   }
 

@@ -19,7 +19,7 @@ import org.geoquilt.tiling.placement.UrgentRepair;
  * count, so that an election does not start the wait again. One thread only.
  *
  * <p>There are two exceptions to the grace period. A tile on its last replica does not wait for it.
- * And it does not run for a zone that is absent as a whole, which the others may have no room for.
+ * And {@link LostZones} are waited for much longer.
  */
 final class FailureDetector {
   /** More sick workers than one in so many are not given up. */
@@ -27,9 +27,6 @@ final class FailureDetector {
 
   /** After so many grace periods, a worker that lost its tiles for failed copies is tried again. */
   private static final int GRACE_PERIODS_TO_RETRY = 4;
-
-  /** A failure domain is a zone if it has several workers, and more than one in so many. */
-  private static final int MOST_ZONES = 4;
 
   /** A tile on its last replica waits this long, so that one lost call starts no repair. */
   private static final Duration URGENT_PERIOD = Duration.ofMillis(2500);
@@ -43,8 +40,7 @@ final class FailureDetector {
   private final LongSupplier nanos;
   private final Map<String, Long> absentSince = new HashMap<>();
 
-  /** When each zone was last seen to be absent as a whole. Its grace period starts then. */
-  private final Map<String, Long> zoneLostAt = new HashMap<>();
+  private final LostZones lostZones;
 
   private long urgentRepairsFrom;
 
@@ -53,6 +49,7 @@ final class FailureDetector {
     this.fanOut = fanOut;
     this.gracePeriod = gracePeriod;
     this.nanos = nanos;
+    lostZones = new LostZones(fanOut, gracePeriod, nanos);
     urgentRepairsFrom = nanos.getAsLong();
   }
 
@@ -109,34 +106,13 @@ final class FailureDetector {
   EligibleWorkers eligibleWithinGrace(Layout layout) {
     retryFailing(layout, gracePeriod.multipliedBy(GRACE_PERIODS_TO_RETRY));
     List<Member> workers = poll();
-    noteLostZones(placed(workers, layout));
+    lostZones.update(workers, layout.workers(), this::isAbsentFor);
     Set<String> awaited =
         workers.stream()
-            .filter(worker -> !isAbsentFor(worker.name(), gracePeriod) || isInLostZone(worker))
+            .filter(worker -> !isAbsentFor(worker.name(), gracePeriod) || lostZones.awaits(worker))
             .map(Member::name)
             .collect(Collectors.toSet());
     return EligibleWorkers.of(workers, layout.workers(), Sets.union(awaited, spared(workers)));
-  }
-
-  private static List<Member> placed(List<Member> workers, Layout layout) {
-    return workers.stream().filter(worker -> layout.workers().contains(worker.name())).toList();
-  }
-
-  private void noteLostZones(List<Member> placed) {
-    placed.stream()
-        .collect(Collectors.groupingBy(Member::host))
-        .forEach(
-            (domain, workers) -> {
-              boolean isZone = workers.size() > Math.max(1, placed.size() / MOST_ZONES);
-              if (isZone && workers.stream().noneMatch(Member::isAlive)) {
-                zoneLostAt.put(domain, nanos.getAsLong());
-              }
-            });
-  }
-
-  private boolean isInLostZone(Member worker) {
-    Long lostAt = zoneLostAt.get(worker.host());
-    return lostAt != null && nanos.getAsLong() - lostAt < gracePeriod.toNanos();
   }
 
   /**

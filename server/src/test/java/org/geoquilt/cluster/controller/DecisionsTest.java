@@ -192,7 +192,7 @@ class DecisionsTest {
         new LayerReport(Map.of(0L, List.of(layer)), Map.of(), Set.of(), Map.of(), false);
     letters(withLayer)
         .forEach(
-            worker -> inventories.put(worker, new Inventory(7, 1, Map.of(), Map.of(), report)));
+            worker -> inventories.put(worker, new Inventory(7, 1, Map.of(), Map.of(), report, 0)));
     return new ReplicaReports(inventories);
   }
 

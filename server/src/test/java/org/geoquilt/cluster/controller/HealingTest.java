@@ -36,6 +36,7 @@ import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.layer.LayerReport;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -75,6 +76,8 @@ class HealingTest implements Replicas {
   private final Set<String> throttled = ConcurrentHashMap.newKeySet();
   private volatile CountDownLatch throttledCopiesMayEnd = new CountDownLatch(0);
   private volatile boolean stopped;
+  private volatile long storedBytes;
+  private volatile long freeBytes;
 
   @AfterEach
   void stop() {
@@ -190,6 +193,38 @@ class HealingTest implements Replicas {
     pass(GRACE);
     assertThat(layout().workers()).doesNotContain("a2");
     assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void testLostZoneIsRebuiltAfterTenGracePeriods() {
+    loseAZoneWithFreeBytes(2001);
+
+    pass(GRACE.multipliedBy(10).minus(STEP));
+    assertThat(layout().workers()).contains("a1", "a2");
+
+    pass(GRACE.dividedBy(2));
+    assertThat(layout().workers()).doesNotContain("a1", "a2");
+    assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void testLostZoneIsRebuiltOnlyOnceTheOthersHaveRoom() {
+    loseAZoneWithFreeBytes(1999);
+
+    pass(GRACE.multipliedBy(12));
+    assertThat(layout().workers()).contains("a1", "a2");
+
+    join("d1");
+    pass(GRACE.multipliedBy(2));
+    assertThat(layout().workers()).doesNotContain("a1", "a2");
+    assertThat(isWhole()).isTrue();
+  }
+
+  private void loseAZoneWithFreeBytes(long free) {
+    storedBytes = 1000;
+    freeBytes = free;
+    place("a1", "a2", "b1", "b2", "c1", "c2");
+    List.of("a1", "a2").forEach(worker -> sessions.get(worker).close());
   }
 
   @Test
@@ -386,7 +421,7 @@ class HealingTest implements Replicas {
 
   @Override
   public Inventory inventory(String worker, long version) {
-    return new Inventory(1, 0, disks.get(worker));
+    return new Inventory(1, storedBytes, disks.get(worker), Map.of(), LayerReport.NONE, freeBytes);
   }
 
   @Override

@@ -231,7 +231,7 @@ public final class SimulatedWorker {
     coverage.keySet().removeIf(MergedParts::isMerged);
     spools.keySet().forEach(write -> coverage.put(write, KeyRanges.NONE));
     return new Inventory(
-        incarnation, disk.parts().size(), coverage, Map.of(), compactor().report());
+        incarnation, disk.parts().size(), coverage, Map.of(), compactor().report(), 0);
   }
 
   void discard(Replicas.Discard order) {
