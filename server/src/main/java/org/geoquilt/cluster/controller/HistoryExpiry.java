@@ -88,7 +88,10 @@ final class HistoryExpiry {
 
   private static History expired(Snapshot head, long oldest, Duration retention) {
     History history = head.history();
-    return history.retention().equals(retention) && oldest <= history.oldest()
+    // Without a retention, every revision has expired as soon as it is made.
+    return history.retention().equals(retention)
+            && oldest <= history.oldest()
+            && !retention.isZero()
         ? history
         : history
             .expiring(oldest)

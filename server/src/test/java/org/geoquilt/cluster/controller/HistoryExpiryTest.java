@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.NamedSnapshot;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
@@ -61,6 +64,33 @@ class HistoryExpiryTest {
     step(Duration.ofDays(1), Duration.ZERO, true);
     assertThat(notes.shortenedAt(Instant.now())).isPresent();
     assertThat(notes.shortenedAt(Instant.now().plus(Duration.ofHours(25)))).isEmpty();
+  }
+
+  @Test
+  void testNamedSnapshotAloneKeepsOnlyItsOwnTables() {
+    step(Duration.ZERO, Duration.ZERO, false);
+    Table named = catalog.latest().tables().getFirst();
+    Table later = new Table(catalog.newId(), "later", List.of(), List.of());
+    commit(
+        head ->
+            head.withHistory(
+                head.history()
+                    .withSnapshot(new NamedSnapshot("season", head.version(), Instant.EPOCH))));
+    commit(head -> head.withTable(later));
+    commit(head -> head.withoutTable(later.id()).withoutTable(named.id()));
+
+    assertThat(step(Duration.ZERO, Duration.ZERO, false).retiredTables())
+        .extracting(Table::id)
+        .containsExactly(named.id());
+    long version = catalog.latest().version();
+    assertThat(step(Duration.ZERO, Duration.ZERO, false).revisions()).hasSize(1);
+    assertThat(catalog.latest().version()).isEqualTo(version);
+  }
+
+  private void commit(UnaryOperator<Snapshot> change) {
+    try (Lease lease = catalog.openWrite()) {
+      catalog.update(lease, head -> new CatalogChange(change.apply(head)));
+    }
   }
 
   @Test
