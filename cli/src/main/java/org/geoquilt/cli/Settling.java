@@ -27,6 +27,12 @@ record Settling(BenchServer server) {
           SELECT count(*) || ' tiles lack a reachable, up-to-date replica' FROM system.tiles
           WHERE healthy_replicas <= length(replicas) - length(replace(replicas, ',', ''))
           HAVING count(*) > 0
+          """,
+          """
+          SELECT count(*) || ' tiles have yet to get all their replicas' FROM system.tiles
+          WHERE length(replicas) - length(replace(replicas, ',', '')) + 1
+            < least(3, (SELECT count(*) FROM system.workers WHERE state = 'up'))
+          HAVING count(*) > 0
           """);
 
   /** None if it has settled. */

@@ -59,31 +59,35 @@ final class StatusCommand implements Callable<Integer> {
     try (Connection connection = server.open("geoquilt status")) {
       TextResults.rows(connection, MEMBERS)
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
-      showSingleLosses(connection);
     }
+    TileHealth.of(server).describe().forEach(System.out::println);
     List<String> troubles = new Settling(server).troubles();
     System.out.println(
         troubles.isEmpty() ? "All replicas are up to date." : String.join("\n", troubles));
     return troubles.isEmpty();
   }
 
-  private static void showSingleLosses(Connection connection) throws SQLException {
-    List<List<String>> sets =
-        TextResults.values(connection, "SELECT DISTINCT replicas FROM system.tiles").stream()
-            .map(replicas -> List.of(replicas.split(",", -1)))
-            .toList();
-    Map<String, String> labels = new HashMap<>();
-    TextResults.rows(connection, "SELECT name, host FROM system.workers WHERE state <> 'down'")
-        .forEach(row -> labels.put(row.get(0), row.get(1)));
-    SingleLosses.describe(sets, labels).forEach(System.out::println);
+  /** Prints what the workers hold, and says whether every tile can be read, as far as is known. */
+  private static boolean showTiles(BenchServer server, List<String> ifUnknown) {
+    FutureTask<TileHealth> asking = new FutureTask<>(() -> TileHealth.of(server));
+    Thread.ofPlatform().daemon().start(asking);
+    try {
+      TileHealth health = Uninterruptibles.getUninterruptibly(asking, PATIENCE.multipliedBy(3));
+      health.describe().forEach(System.out::println);
+      return health.allServe();
+    } catch (ExecutionException | TimeoutException _) {
+      System.out.println("No gateway has said which replicas are up to date. If all are:");
+      ifUnknown.forEach(System.out::println);
+      return true;
+    }
   }
 
   private static boolean showProcesses(ClusterOption target) throws IOException {
     LocalCluster cluster = target.cluster();
     ClusterTopology shape = cluster.existingShape();
     Map<String, ProcessHandle> running = cluster.processes().running();
-    Map<String, Member> members = running.isEmpty() ? Map.of() : askCatalog(cluster, shape);
-    boolean healthy = true;
+    Map<String, Member> members = new HashMap<>();
+    boolean healthy = !running.isEmpty() && askCatalog(cluster, shape, members);
     System.out.printf(ROW, "node", "pid", "catalog", "monitor", "process");
     for (String node : shape.nodes()) {
       ProcessHandle process = running.get(node);
@@ -108,9 +112,9 @@ final class StatusCommand implements Callable<Integer> {
     return healthy;
   }
 
-  /** Prints what the catalog holds, and returns its members. */
-  private static Map<String, Member> askCatalog(LocalCluster cluster, ClusterTopology shape) {
-    Map<String, Member> members = new HashMap<>();
+  /** Prints what the catalog holds, collects its members, and says whether its tiles serve. */
+  private static boolean askCatalog(
+      LocalCluster cluster, ClusterTopology shape, Map<String, Member> members) throws IOException {
     try (Catalog catalog = cluster.connect(shape, PATIENCE)) {
       Snapshot latest = catalog.latest();
       System.out.printf(
@@ -126,15 +130,16 @@ final class StatusCommand implements Callable<Integer> {
                   System.out.printf(
                       "Some history was given up early at %s, for lack of room.%n", time));
       catalog.members().all().forEach(member -> members.put(member.name(), member));
-      SingleLosses.describe(
+      return showTiles(
+          BenchServer.of(cluster.keys().variables(shape)),
+          SingleLosses.describe(
               latest.layout().replicaSets().stream().map(ReplicaSet::replicas).toList(),
               members.values().stream()
                   .filter(Member::up)
-                  .collect(Collectors.toMap(Member::name, Member::host)))
-          .forEach(System.out::println);
+                  .collect(Collectors.toMap(Member::name, Member::host))));
     } catch (SqlException e) {
       System.out.println(e.getMessage());
+      return false;
     }
-    return members;
   }
 }

@@ -30,6 +30,13 @@ class SingleLossesTest {
   }
 
   @Test
+  void testReplicaThatIsBehindDoesNotCount() {
+    assertThat(
+            SingleLosses.describe(Map.of(SETS.getFirst(), 1), Map.of("a", "x", "b", "x", "c", "x")))
+        .containsExactly("Losing any one of these would cost data: a, b, c, host x");
+  }
+
+  @Test
   void testNoReplicaIsUp() {
     assertThat(SingleLosses.describe(SETS, Map.of()))
         .containsExactly("Some tiles have no replica that is up.");

@@ -1,0 +1,55 @@
+package org.geoquilt.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Checks what {@code status} and {@code settle} say of the tiles of a real cluster. */
+@Tag("slow")
+class TileHealthTest {
+  @Test
+  void testWorkersThatAreUpWithEmptyDisksDoNotServe() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.run("CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+      assertThat(TileHealth.of(serverOf(cluster)).allServe()).isTrue();
+
+      cluster.kill("worker-1");
+      cluster.wipe("worker-1");
+      cluster.start("worker-1");
+
+      TileHealth health = TileHealth.of(serverOf(cluster));
+      assertThat(health.allServe()).isFalse();
+      assertThat(health.describe()).last().asString().startsWith("Some tiles have no replica");
+    }
+  }
+
+  @Test
+  void testGrownClusterSettlesOnlyWithThreeReplicas() throws InterruptedException, SQLException {
+    try (TestCluster cluster = new TestCluster(2);
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.run("CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+      Settling settling = new Settling(serverOf(cluster));
+      settling.await(Duration.ofMinutes(3));
+
+      cluster.start("worker-3");
+      TestCluster.await(
+          () -> client.sees("SELECT count(*) FROM system.workers WHERE state = 'up'", "3"));
+      settling.await(Duration.ofMinutes(3));
+
+      assertThat(client.run("SELECT min(healthy_replicas) FROM system.tiles")).containsExactly("3");
+    }
+  }
+
+  private static BenchServer serverOf(TestCluster cluster) {
+    return new BenchServer(
+        List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "geoquilt", TestCluster.PASSWORD);
+  }
+}
