@@ -1,4 +1,6 @@
-# Rows from just before a forced recovery keep their space for good (open)
+# Rows from just before a forced recovery kept their space for good
+
+**Mended** for all rows that the surviving catalog has committed.
 
 **Shown by** `faults/check --seed 4401 --upgrade-from`, in its last episode: 180 s after all tables were dropped, five workers still had 470 files of 159 parts. P55 says that dropped tables give their space back.
 Their ids are all from the last half minute before the run's two forced recoveries.
@@ -8,9 +10,9 @@ Their ids are all from the last half minute before the run's two forced recoveri
 **Cause.** A history that was given up may have committed any part whose write was open when the two parted, and its copy of the catalog may be found again. So the ids from that of the oldest open write on are never collected.
 That range also has parts which the surviving history committed, and may drop.
 
-**Fix.** None was made. A recovery could record which of those parts it knows. But a load that was aborted then cannot be told from one that only the missing copy committed, so some space must stay, and that episode would still fail after a forced recovery.
-The check is unchanged. To delete all of them would bring back the loss of a last copy.
+**Fix.** `PartsInDoubt` records the parts of that range which this history has committed, and those are collected like any other. The recovery records the ones that the logs list. The controller adds those that it finds in workers' layers, since a trimmed log no longer names them.
+To delete the whole range would bring back the loss of a last copy.
 
-**Test.** `CopyPinsTest.aPartThatOutlivedAForcedRecoveryCanBeCollected`, an expected failure.
+**Test.** `CopyPinsTest.aPartThatOutlivedAForcedRecoveryCanBeCollected` failed without the fix.
 
-**Cost.** That space. No answer changes.
+**Cost.** The catalog has one more small entry. A load that was aborted during the fault cannot be told from one that only the missing copy committed, so its parts still stay, like the rows in `abandoned/`.

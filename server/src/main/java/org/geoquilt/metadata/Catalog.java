@@ -13,6 +13,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.CatalogView;
 import org.geoquilt.tiling.Layout;
 
@@ -134,6 +135,11 @@ public final class Catalog implements AutoCloseable {
    */
   public void acceptLoss() {
     CatalogEntries.retryUntil(() -> ForcedRecoveries.tryToAdd(entries, leases));
+    partsInDoubt().resolve(latest().listedParts().stream().map(PartRef::id).toList());
+  }
+
+  public PartsInDoubt partsInDoubt() {
+    return new PartsInDoubt(entries);
   }
 
   /** For a node that has learned of an accepted loss, after which versions are numbered anew. */
@@ -358,7 +364,7 @@ public final class Catalog implements AutoCloseable {
     }
     snapshots.add(latest);
     RangeSet<Long> inDoubt = TreeRangeSet.create(copyPins.idsInDoubt());
-    inDoubt.addAll(ForcedRecoveries.skippedIds(identity().orElseThrow()));
+    inDoubt.addAll(partsInDoubt().ids());
     return Retention.of(firstOpenId, snapshots, pinned::includes, inDoubt);
   }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -185,7 +184,6 @@ class CopyPinsTest {
   }
 
   @Test
-  @KnownBug(name = "forced-recovery-keeps-space", failsWith = "is kept for good")
   void aPartThatOutlivedAForcedRecoveryCanBeCollected() {
     try (Lease _ = catalog.openLoad(null)) {
       commit(1);

@@ -5,12 +5,16 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
@@ -97,6 +101,21 @@ final class Reconciler {
     }
   }
 
+  /** A part in a layer was committed, though the log may no longer list it. */
+  private void resolveDoubts(Retention retention, ReplicaReports reports) {
+    if (!retention.skippedIds().isEmpty()) {
+      catalog
+          .partsInDoubt()
+          .resolve(
+              Stream.concat(
+                      retention.logs().flatMap(ChangeLog::listedParts).map(PartRef::id),
+                      reports.inventories().values().stream()
+                          .flatMap(disk -> disk.layers().usedParts().stream()))
+                  .filter(retention.skippedIds()::contains)
+                  .collect(Collectors.toSet()));
+    }
+  }
+
   /** Returns false if the term has ended. */
   private boolean collectGarbage(Layout target) {
     Snapshot before = catalog.latest();
@@ -107,6 +126,7 @@ final class Reconciler {
         retention.snapshots().getLast().layout() == before.layout()
             ? before.version()
             : Long.MAX_VALUE;
+    resolveDoubts(retention, reports);
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     boolean held = term.isHeld();
     if (held) {
