@@ -1,7 +1,10 @@
 package org.geoquilt.node;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +28,11 @@ record RelocationGuard(
   private static final Logger LOG = LoggerFactory.getLogger(RelocationGuard.class);
 
   /**
+   * This file is written before a clone is made. It has the location and the original's identity.
+   */
+  private static final String CLONING_FILE = "cloning";
+
+  /**
    * Throws unless the coordinator may run here, and then records that it does.
    *
    * @param copy nothing if it is damaged
@@ -45,7 +53,11 @@ record RelocationGuard(
   private boolean admit(
       Optional<StoreImage> copy, Optional<CoordinatorLocation> recorded, CoordinatorLocation here) {
     if (node.options().relocation() == Relocation.CLONE) {
-      return cloneOnce(copy, recorded.filter(here::isSameAs).isPresent());
+      return cloneOnce(copy, here, recorded.filter(here::isSameAs).isPresent());
+    }
+    if (node.path(CLONING_FILE).toFile().length() > 0) {
+      // A later copy of this clone may be made in the same place.
+      node.directory().write(CLONING_FILE, new byte[0]);
     }
     // A directory of release 0.2 or earlier has no record, but its catalog has the address.
     CoordinatorLocation last =
@@ -77,6 +89,10 @@ record RelocationGuard(
             + " the copy addresses of its own and start all its nodes once with --clone",
         node.name(),
         last.address());
+    checkState(
+        !elsewhere || allMoved || 2 * copy.map(this::countMoved).orElse(0L) <= ensemble.size(),
+        "most coordinators have new addresses, but not all. They could form a second cluster with"
+            + " the same workers, so --move them one at a time, or all at once");
     if (allMoved) {
       forgetAddresses(copy.get());
     }
@@ -94,15 +110,20 @@ record RelocationGuard(
 
   /** If so, this coordinator cannot join the original's ensemble. */
   private boolean haveAllMoved(StoreImage copy) {
+    return countMoved(copy) == ensemble.size();
+  }
+
+  private long countMoved(StoreImage copy) {
     return IntStream.rangeClosed(1, ensemble.size())
-        .noneMatch(
+        .filter(
             number ->
-                CatalogClone.lastAddress(copy, Coordinator.name(number))
-                    .equals(Optional.of(ensemble.address(number).toString())));
+                !CatalogClone.lastAddress(copy, Coordinator.name(number))
+                    .equals(Optional.of(ensemble.address(number).toString())))
+        .count();
   }
 
   /** The option may be left on, or be given again after a start that failed. */
-  private boolean cloneOnce(Optional<StoreImage> copy, boolean atHome) {
+  private boolean cloneOnce(Optional<StoreImage> copy, CoordinatorLocation here, boolean atHome) {
     if (atHome) {
       checkState(
           copy.map(CatalogClone::isClone).orElse(true),
@@ -116,8 +137,23 @@ record RelocationGuard(
         "the catalog in %s is damaged and cannot be cloned. Copy it again, or empty this directory"
             + " if another coordinator of the clone has a whole one",
         disk.directory());
+    String identity = CopyHistory.of(copy.get()).cluster();
+    if (wasClonedAt(here, identity)) {
+      return false;
+    }
+    node.directory().write(CLONING_FILE, (here + "\n" + identity).getBytes(UTF_8));
     disk.rewrite(CatalogClone.edit(copy.get(), ensemble));
     LOG.warn("this copy of the catalog is now that of a clone, which knows no member's address");
     return true;
+  }
+
+  /** Whether an earlier start has made the clone, but crashed before it recorded its location. */
+  private boolean wasClonedAt(CoordinatorLocation here, String identity) {
+    try {
+      String begun = Files.readString(node.path(CLONING_FILE));
+      return begun.startsWith(here + "\n") && !begun.equals(here + "\n" + identity);
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

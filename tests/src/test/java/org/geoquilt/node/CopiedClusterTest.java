@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
@@ -12,19 +13,24 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -229,6 +235,60 @@ class CopiedClusterTest {
     assertThat(original.catalog().members().named(WORKER)).contains(before);
   }
 
+  @Test
+  @Tag("slow")
+  void testFalseMoveOfAMajorityCannotCallTheOriginalsWorker() throws IOException {
+    try (TestCluster three = new TestCluster(3, 1);
+        Closer copies = Closer.create()) {
+      Ensemble moved =
+          three
+              .ensemble()
+              .with(1, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)))
+              .with(2, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)));
+      List<CompletableFuture<?>> calls = new ArrayList<>();
+      for (int number : List.of(1, 2)) {
+        String name = Coordinator.name(number);
+        three.kill(name);
+        Directories.copy(three.directory(name), Files.createDirectories(scratch.resolve(name)));
+        Node copy = nodeIn(scratch, name, moved.address(number).getPort(), moved, Relocation.MOVE);
+        copies.register(copy::close);
+        Coordinator.Options options =
+            new Coordinator.Options(
+                number, Optional.of(moved), LIMIT, Optional.empty(), false, Optional.empty());
+        calls.add(
+            CompletableFuture.supplyAsync(
+                () -> {
+                  Coordinator.start(copy, options, () -> {});
+                  return copy.client().call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT);
+                },
+                Thread.ofPlatform().daemon()::start));
+      }
+
+      for (CompletableFuture<?> call : calls) {
+        assertThatThrownBy(() -> call.get(3, TimeUnit.MINUTES))
+            .hasMessageContaining("one at a time");
+      }
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void testCloneThatCrashedBeforeItRecordedItsLocationIsNotClonedAgain() throws IOException {
+    try (TestCluster clone = new TestCluster(copy(COORDINATOR), 1, 0, Relocation.CLONE)) {
+      Lineage cloned = clone.catalog().lineage().orElseThrow();
+      clone.kill(COORDINATOR);
+      Files.copy(
+          original.directory(COORDINATOR).resolve(CoordinatorLocation.FILE),
+          clone.directory(COORDINATOR).resolve(CoordinatorLocation.FILE),
+          StandardCopyOption.REPLACE_EXISTING);
+
+      clone.start(COORDINATOR);
+
+      assertThat(clone.node(COORDINATOR).catalog().lineage().orElseThrow().conflictWith(cloned))
+          .isEmpty();
+    }
+  }
+
   private static void assertCannotCallWorker(TestCluster copy) {
     for (Node caller : List.of(copy.node(COORDINATOR), copy.gateway(1))) {
       assertThat(worker(caller).address()).isEmpty();
@@ -238,15 +298,19 @@ class CopiedClusterTest {
   }
 
   private static Node workerIn(Path directory, TestCluster cluster, Relocation relocation) {
-    int port = FreePorts.take(1);
+    return nodeIn(directory, WORKER, FreePorts.take(1), cluster.ensemble(), relocation);
+  }
+
+  private static Node nodeIn(
+      Path directory, String name, int port, Ensemble ensemble, Relocation relocation) {
     return new Node(
         new NodeOptions(
-            WORKER,
-            directory.resolve(WORKER),
+            name,
+            directory.resolve(name),
             FreePorts.onLoopback(port),
             HostAndPort.fromParts("127.0.0.1", port),
             "localhost",
-            cluster.ensemble().servers(),
+            ensemble.servers(),
             Optional.empty(),
             relocation));
   }
