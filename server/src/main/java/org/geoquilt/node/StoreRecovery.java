@@ -83,6 +83,7 @@ final class StoreRecovery {
           followCatalog(node, store);
           return true;
         });
+    vote.answerFor(store);
     // A store forgets its promises when it stops, but none was for a version still to come.
     store.promise(latest.version());
     return store;

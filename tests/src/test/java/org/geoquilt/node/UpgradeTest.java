@@ -262,6 +262,52 @@ class UpgradeTest {
   @Test
   @Tag("slow")
   void aSegmentThatTheOtherReplicasContradictIsNeverServed() throws Exception {
+    Path segments = unpackWithAForeignSegment();
+    cluster = new TestCluster(directory, 1, 4);
+
+    assertThat(Directories.list(segments, "39-*.stray")).hasSize(1);
+    for (String worker : List.of("worker-1", "worker-2", "worker-3")) {
+      assertThat(Directories.list(cluster.directory(worker).resolve("segments"), "*.stray"))
+          .isEmpty();
+    }
+    requireTheSameAnswers();
+  }
+
+  @Test
+  @Tag("slow")
+  void testForeignSegmentOfALateWorkerIsNotServedOnceThePeersHaveMerged() throws Exception {
+    unpackWithAForeignSegment();
+    cluster = new TestCluster(directory, 1, 3);
+    try (SqlClient administrator = administrator()) {
+      administrator.run("UPDATE notes SET n = n WHERE n = 1");
+    }
+    List<String> peers = List.of("worker-1", "worker-2", "worker-3");
+    TestCluster.await(
+        () ->
+            peers.stream()
+                .allMatch(
+                    peer ->
+                        cluster
+                                .directory(peer)
+                                .resolve("segments")
+                                .toFile()
+                                .list((_, name) -> name.startsWith("39-"))
+                                .length
+                            == 0));
+
+    cluster.start("worker-4");
+    awaitAllReplicas();
+    peers.subList(1, 3).forEach(cluster::kill);
+
+    try (SqlClient administrator = administrator()) {
+      assertThat(administrator.run("SELECT * FROM notes"))
+          .hasSize(3)
+          .noneMatch(row -> row.contains("drie"));
+    }
+  }
+
+  /** Returns the directory of worker-4's segments, which has it. */
+  private Path unpackWithAForeignSegment() throws IOException {
     StoredRelease.FIRST.unpackInto(directory);
     Path segments = directory.resolve("worker-4/segments");
     UUID owner =
@@ -286,13 +332,6 @@ class UpgradeTest {
       rows.writeSegment(rows.finish().footprint(), out);
     }
 
-    cluster = new TestCluster(directory, 1, 4);
-
-    assertThat(Directories.list(segments, "39-*.stray")).hasSize(1);
-    for (String worker : List.of("worker-1", "worker-2", "worker-3")) {
-      assertThat(Directories.list(cluster.directory(worker).resolve("segments"), "*.stray"))
-          .isEmpty();
-    }
-    requireTheSameAnswers();
+    return segments;
   }
 }

@@ -90,6 +90,13 @@ public final class SegmentDigests {
     directory.setAsideStray(file, "other replicas of its part have other rows");
   }
 
+  /**
+   * Sets a file aside like a corrupt one, so that a repair uses it only if no peer has its rows.
+   */
+  public void quarantine(Path file) {
+    directory.quarantineUnderOwnName(file);
+  }
+
   private void forEach(PartRef part, boolean withStrays, Consumer<StoredSegment> action) {
     try {
       for (Path file : directory.filesOf(part.id(), withStrays)) {

@@ -292,6 +292,11 @@ final class SegmentDirectory {
     }
   }
 
+  /** Does the same in a directory that has not been recovered, whose other names are unknown. */
+  void quarantineUnderOwnName(Path file) {
+    rename(file, withExtension(file, CORRUPT));
+  }
+
   /**
    * Stores the bytes of a damaged segment as a corrupt file. The name begins with its part's id.
    */
