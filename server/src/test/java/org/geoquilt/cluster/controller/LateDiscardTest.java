@@ -111,6 +111,21 @@ class LateDiscardTest {
         .containsExactly(10L);
   }
 
+  @Test
+  void testPartsStayWhileTheUpgradeHasYetToCommit() {
+    store.add(
+        10, out -> RandomRows.of(new Random(1), 20, 0, true).part(10).writeTo(KeyRanges.ALL, out));
+    Part part = new Part(10, false, 20, KeyRanges.ALL, GeometrySummary.NONE);
+    Snapshot old =
+        new Snapshot(9, List.of(new Table(STORAGE, "t", List.of(), List.of(part))), LAYOUT);
+
+    assertThat(
+            GarbageCollection.discards(
+                new Retention(99, List.of(old)),
+                new ReplicaReports(Map.of("w", store.inventory(0)))))
+        .isEmpty();
+  }
+
   private ChangeLog load(ChangeLog log, long version) {
     RandomRows rows = RandomRows.of(new Random(version), 20, 1000 * version, true);
     store.add(version, out -> rows.part(version).writeTo(KeyRanges.ALL, out));
