@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.Collection;
 import java.util.List;
+import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
  * The parts that only a history which a forced recovery gave up may have committed. They may hold
