@@ -124,8 +124,7 @@ record MapLayer(
     int srid = summary.srids().iterator().next();
     try {
       Box box =
-          new Reprojection()
-              .box(summary.extent(), srid, Geometries.WGS_84)
+          wrapped(new Reprojection().box(summary.extent(), srid, Geometries.WGS_84))
               .intersection(MapTile.WORLD);
       double[] extent = {box.minX(), box.minY(), box.maxX(), box.maxY()};
       return box.isEmpty()
@@ -135,6 +134,11 @@ record MapLayer(
       // Its reference system is unknown. It can be queried all the same.
       return null;
     }
+  }
+
+  /** Longitudes beyond the date line are drawn on its other side. */
+  private static Box wrapped(Box box) {
+    return box.minX() < -180 || box.maxX() > 180 ? new Box(-180, box.minY(), 180, box.maxY()) : box;
   }
 
   /** The names of the first few columns that are not spatial. */

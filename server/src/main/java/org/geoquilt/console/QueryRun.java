@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -89,8 +90,13 @@ final class QueryRun {
     for (int at = 0; at < commands.size(); at++) {
       tag = run(commands.get(at), at == stoppable);
     }
+    boolean rollsBack = session.inBlock();
+    List<String> notices = new ArrayList<>(session.finish());
+    if (hasCommittedWrites && (rollsBack || tag.equals("ROLLBACK"))) {
+      notices.add("what this run had committed before that transaction stays stored");
+    }
     return new RunEvent.Done(
-        session.inBlock() ? "ROLLBACK" : tag, truncated, script.isDownloadable(), session.finish());
+        rollsBack ? "ROLLBACK" : tag, truncated, script.isDownloadable(), notices);
   }
 
   /** Returns the command's tag. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
@@ -43,33 +44,51 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
       return new VectorTile("rows").toBytes();
     }
     session.execute(Command.parse("SET application_name = 'console map'").getFirst());
-    Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
-    String source =
-        " FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
-            .formatted(
-                layer.sql(),
-                place.sql(),
-                own.minX(),
-                own.minY(),
-                own.maxX(),
-                own.maxY(),
-                place.srid());
     int limit = place.points() ? MAX_POINTS : MAX_SHAPES;
-    List<Object[]> rows =
-        session.read("SELECT " + selection(window) + source + " LIMIT " + (limit + 1));
-    return (rows.size() <= limit ? features(rows) : density(source)).toBytes();
+    List<Object[]> rows = read(window, shape -> selection(shape, window), "LIMIT " + (limit + 1));
+    return (rows.size() <= limit ? features(rows) : density(window)).toBytes();
   }
 
-  private String lonLat() {
+  /**
+   * Reads the rows in a window, and those whose longitudes are one turn beyond it.
+   *
+   * @param selection makes the select list from a row's shape, in the window's degrees
+   */
+  private List<Object[]> read(Box window, UnaryOperator<String> selection, String end) {
     MapLayer.Place place = layer.place();
-    return Reprojection.isLonLat(place.srid())
-        ? place.sql()
-        : "ST_Transform(" + place.sql() + ", 4326)";
+    Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
+    boolean wraps =
+        Reprojection.isLonLat(place.srid()) && place.box().maxX() - place.box().minX() >= 360;
+    List<Object[]> rows = new ArrayList<>();
+    for (int turn : wraps ? List.of(0, 360, -360) : List.of(0)) {
+      rows.addAll(
+          session.read(
+              "SELECT %s FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d) %s"
+                  .formatted(
+                      selection.apply(lonLat(turn)),
+                      layer.sql(),
+                      place.sql(),
+                      own.minX() + turn,
+                      own.minY(),
+                      own.maxX() + turn,
+                      own.maxY(),
+                      place.srid(),
+                      end)));
+    }
+    return rows;
   }
 
-  private String selection(Box window) {
+  private String lonLat(int turn) {
+    MapLayer.Place place = layer.place();
+    if (!Reprojection.isLonLat(place.srid())) {
+      return "ST_Transform(" + place.sql() + ", 4326)";
+    }
+    return turn == 0 ? place.sql() : "ST_Translate(%s, %d, 0)".formatted(place.sql(), -turn);
+  }
+
+  private String selection(String shape, Box window) {
     double tolerance = Math.min(window.maxX() - window.minX(), window.maxY() - window.minY());
-    return "ST_Simplify(%s, %s, true)".formatted(lonLat(), tolerance * DETAIL)
+    return "ST_Simplify(%s, %s, true)".formatted(shape, tolerance * DETAIL)
         + layer.attributes(MAX_ATTRIBUTES).stream()
             .map(
                 name ->
@@ -100,19 +119,16 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
     place[1] = tile.y(place[1]);
   }
 
-  private VectorTile density(String source) {
-    String point = layer.place().points() ? lonLat() : "ST_Centroid(" + lonLat() + ")";
-    String sql =
-        "SELECT floor(%s / %d), floor(%s / %d), count(*)%s GROUP BY 1, 2"
-            .formatted(
-                tile.xSql("ST_X(" + point + ")"),
-                CELL,
-                tile.ySql("ST_Y(" + point + ")"),
-                CELL,
-                source);
+  private String cellOf(String shape) {
+    String point = layer.place().points() ? shape : "ST_Centroid(" + shape + ")";
+    return "floor(%s / %d), floor(%s / %d), count(*)"
+        .formatted(tile.xSql("ST_X(" + point + ")"), CELL, tile.ySql("ST_Y(" + point + ")"), CELL);
+  }
+
+  private VectorTile density(Box window) {
     GeometryFactory factory = Geometries.factory(0);
     Map<Long, List<Geometry>> squares = new TreeMap<>();
-    for (Object[] cell : session.read(sql)) {
+    for (Object[] cell : read(window, this::cellOf, "GROUP BY 1, 2")) {
       double x = (Double) cell[0] * CELL;
       double y = (Double) cell[1] * CELL;
       squares

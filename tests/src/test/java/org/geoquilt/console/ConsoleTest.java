@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -372,6 +373,30 @@ class ConsoleTest {
       assertThat(places.get()).hasSize(1).isEqualTo(before);
     } finally {
       run("DROP TABLE sites");
+    }
+  }
+
+  @Test
+  void testOpenBlockAfterACommitSaysWhatStays() {
+    assertThat(
+            text("run?" + id(), "BEGIN; CREATE TABLE kept (n int); COMMIT; BEGIN; DROP TABLE kept"))
+        .contains("ROLLBACK", "stays stored");
+    run("DROP TABLE kept");
+  }
+
+  @Test
+  void testLongitudesBeyondTheDateLineAreDrawn() throws IOException {
+    run(
+        "CREATE TABLE buoys AS SELECT lon, ST_Point(lon, 22, 4326) AS geom FROM unnest(ARRAY[200, -250]) lon");
+    try {
+      assertThat(tile("buoys", 1, 0, 0).features())
+          .map(DecodedTile.Feature::properties)
+          .containsExactly(Map.of("lon", "200"));
+      assertThat(tile("buoys", 1, 1, 0).features())
+          .map(DecodedTile.Feature::properties)
+          .containsExactly(Map.of("lon", "-250"));
+    } finally {
+      run("DROP TABLE buoys");
     }
   }
 
