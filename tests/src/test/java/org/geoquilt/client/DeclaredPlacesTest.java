@@ -251,4 +251,57 @@ class DeclaredPlacesTest extends FileCases {
     assertRefused(null, workspace.request("t", file), "Cartesian", "--from-srid");
     assertThat(loaded(null, from(3857), PLACE, file)).containsExactly("POINT(0 0)");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.psv", "a.dat", "a"})
+  void testPrjIsObeyedWhateverTheTextIsCalled(String name) throws Exception {
+    Path text = file("in/" + name, "lon|lat\n139.7|35.6\n");
+    file("in/a.prj", TOKYO);
+    assertThat(loaded(null, NO_HINTS, PLACE, text)).containsExactly(SHIFTED);
+    assertThat(loaded(null, NO_HINTS, PLACE, text.getParent())).containsExactly(SHIFTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",Tokyo", "32654,Tokyo", "4301,", "4301,Tokyo"})
+  void testEveryColumnOfSystemsIsRead(String systems) throws Exception {
+    assertThat(loaded(null, "epsg,geodeticDatum,lon,lat\n" + systems + ",139.7,35.6\n", PLACE))
+        .containsExactly(SHIFTED);
+  }
+
+  @Test
+  void testDeclarationsThatDisagreeAreRefused() throws Exception {
+    assertRefused(
+        null, "epsg,geodeticDatum,lon,lat\n4326,Tokyo,139.7,35.6\n", "line 2", "--from-srid");
+
+    file("a.prj", "PROJCS[\"Mercator\",AUTHORITY[\"EPSG\",\"3857\"]]");
+    Path other = file("a.csv", "x,y,epsg\n111319.49,0,32633\n");
+    assertRefused(null, workspace.request("t", other), "3857", "32633", "--from-srid");
+    assertThat(loaded(null, from(3857), PLACE, other)).containsExactly("POINT(1 0)");
+    Path same = file("a.csv", "x,y,geodeticDatum,epsg\n111319.49,0,WGS84,3857\n");
+    assertThat(loaded(null, NO_HINTS, PLACE, same)).containsExactly("POINT(1 0)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EPSG:4301", TOKYO})
+  void testNamedFootprintHasItsOwnSystem(String system) throws Exception {
+    Path file =
+        file(
+            "footprintWKT,footprintSRS\nPOINT(139.7 35.6),\""
+                + system.replace("\"", "\"\"")
+                + "\"\n");
+    assertThat(loaded(null, new InputOptions(null, "footprintWKT", null, null), PLACE, file))
+        .containsExactly(SHIFTED);
+  }
+
+  @Test
+  void testPlaceOfJsonFgIsNotLost() throws Exception {
+    String feature =
+        """
+        {"type": "Feature", "time": {"date": "2026-05-01"}, "geometry": %s,
+         "place": {"type": "Point", "coordinates": [111319.49, 0]}}""";
+    assertRefused(null, feature.replace("%s", "null"), "place", "ogr2ogr");
+    String point = "{\"type\": \"Point\", \"coordinates\": [1, 0]}";
+    assertThat(loaded(null, feature.replace("%s", point), "\"time\"->>'date'"))
+        .containsExactly("2026-05-01");
+  }
 }

@@ -149,6 +149,15 @@ class PassedOverFilesTest {
     assertThatThrownBy(file::firstHeading).hasMessageContainingAll("Nests.gpkg", "unfinished");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void testLayerTakesCompressedFilesToo(Container container) throws IOException {
+    add("2024/birds.csv.gz", "2025/birds.csv", "2025/observers.csv");
+    assertThat(sources.resolve(store(container), "birds"))
+        .map(SourceFile::fileName)
+        .containsExactly("birds.csv.gz", "birds.csv");
+  }
+
   @Test
   void testWorkFilesAndDocumentsAreNamedAndLeftOut() throws IOException {
     add(

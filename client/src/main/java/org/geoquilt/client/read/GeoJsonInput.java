@@ -156,6 +156,10 @@ final class GeoJsonInput {
     if (feature.has("id")) {
       properties.put("id", feature.get("id"));
     }
+    // JSON-FG keeps a feature's date beside its properties.
+    if (feature.path("time").isObject()) {
+      properties.put("time", feature.get("time"));
+    }
     feature
         .path("properties")
         .properties()
@@ -196,6 +200,9 @@ final class GeoJsonInput {
         && !properties.isObject()
         && !List.of("[]", "").contains(text(properties))) {
       throw InputRow.bad("its properties are not an object");
+    }
+    if (feature.path("place").has("type") && !feature.hasNonNull("geometry")) {
+      throw InputRow.bad("its shape is only in JSON-FG's \"place\"; convert the file with ogr2ogr");
     }
     JsonNode geometry = feature.path("geometry");
     return feature.hasNonNull("geometry")

@@ -24,7 +24,6 @@ import java.util.regex.Pattern;
 import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.client.source.SourceFile;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 
 /** A file of any supported format, which its content tells; text may be compressed with gzip. */
@@ -38,6 +37,7 @@ public final class InputFile {
 
   private final SourceFile source;
   private final InputOptions hints;
+  private final boolean isSystemGiven;
   private final Spellings spellings;
   private final Supplier<Heading> wholeHeading =
       Suppliers.memoize(() -> isGeoJson() ? headingOfAllFeatures() : firstHeading());
@@ -52,6 +52,7 @@ public final class InputFile {
 
   private InputFile(SourceFile source, InputOptions hints, boolean readsDeclarations) {
     this.source = source;
+    isSystemGiven = hints.srid() != null;
     this.hints = readsDeclarations ? withDeclaredSystem(hints) : hints;
     spellings = new Spellings(this);
   }
@@ -84,17 +85,23 @@ public final class InputFile {
         return describesOtherColumns(system, given) ? given : given.declaring(system);
       }
       Map<String, String> constants = partitionKeys(given);
-      return SystemColumn.among(List.copyOf(constants.keySet()))
+      return SystemColumn.among(List.copyOf(constants.keySet())).stream()
           .filter(_ -> isTableOfValues(given))
-          .map(column -> column.sridOf(constants.get(column.name())).orElse(Geometries.WGS_84))
+          .flatMap(column -> column.sridOf(constants.get(column.name())).stream().boxed())
           // Darwin Core's coordinates are always degrees.
           .filter(system -> source.description().isEmpty() || InputOptions.isInDegrees(system))
           .filter(system -> !describesOtherColumns(system, given))
+          .findFirst()
           .map(given::declaring)
           .orElse(given);
     } catch (IOException | IllegalArgumentException | SqlException e) {
       throw new IllegalArgumentException(name() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Whether the user has named the system, which overrules all that the file declares. */
+  boolean isSystemGiven() {
+    return isSystemGiven;
   }
 
   public SourceFile source() {

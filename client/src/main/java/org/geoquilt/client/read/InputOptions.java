@@ -132,9 +132,11 @@ public record InputOptions(
   int sridOfDefinition(String text) {
     return srid != null || text.isEmpty()
         ? sridOrLonLat()
-        : IDENTIFIED
-            .computeIfAbsent(text, CrsIdentifier::identify)
-            .orElseThrow(InputOptions::noCode);
+        : identify(text).orElseThrow(InputOptions::noCode);
+  }
+
+  static OptionalInt identify(String definition) {
+    return IDENTIFIED.computeIfAbsent(definition, CrsIdentifier::identify);
   }
 
   private static IllegalArgumentException noCode() {

@@ -2,6 +2,8 @@ package org.geoquilt.client.read;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -19,7 +21,10 @@ final class RowCoordinates {
   private final List<String> names;
   private final List<Integer> positions;
   private final int usualSrid;
-  private final Optional<SystemColumn> systems;
+  private final List<SystemColumn> systems;
+
+  /** The system that is declared for all the rows, or null. */
+  private final Integer declared;
 
   /** Whether the coordinates' names, such as lon and lat, say that they are degrees. */
   private final boolean namedAsDegrees;
@@ -31,7 +36,8 @@ final class RowCoordinates {
     this.names = names;
     positions = List.of();
     usualSrid = srid;
-    systems = Optional.empty();
+    declared = null;
+    systems = List.of();
     namedAsDegrees = false;
   }
 
@@ -54,25 +60,39 @@ final class RowCoordinates {
     usualSrid = file.hints().sridOrLonLat();
     String y = positions.size() == 2 ? meanings.get(positions.getLast()) : "";
     namedAsDegrees = GeometryNames.isLatitude(y);
-    if (file.hints().srid() != null || GeometryNames.saysWgs84(y)) {
-      systems = Optional.empty();
+    declared = file.hints().srid();
+    if (file.isSystemGiven() || GeometryNames.saysWgs84(y)) {
+      systems = List.of();
     } else {
       systems =
-          positions.isEmpty() ? SystemColumn.ofShapesAmong(meanings) : SystemColumn.among(meanings);
+          positions.size() < 2
+              ? SystemColumn.ofShapesAmong(meanings)
+              : SystemColumn.among(meanings);
     }
   }
 
   boolean systemVaries() {
-    return systems.isPresent();
+    return !systems.isEmpty();
   }
 
-  /** Returns the system of a row. A projected one is never that of a longitude and a latitude. */
+  /**
+   * Returns the system of a row, on which all declarations that can mean its coordinates must
+   * agree. A projected one never means a longitude and a latitude. For others it goes before a
+   * datum.
+   */
   private int sridOf(List<String> values) {
     if (systems.isEmpty()) {
       return usualSrid;
     }
-    int srid = systems.get().sridOf(values.get(systems.get().position())).orElse(usualSrid);
-    return !namedAsDegrees || InputOptions.isInDegrees(srid) ? srid : usualSrid;
+    SortedSet<Integer> claims = new TreeSet<>();
+    Optional.ofNullable(declared).ifPresent(claims::add);
+    systems.forEach(column -> column.sridOf(values.get(column.position())).ifPresent(claims::add));
+    boolean inDegrees = namedAsDegrees || claims.stream().allMatch(InputOptions::isInDegrees);
+    claims.removeIf(srid -> InputOptions.isInDegrees(srid) != inDegrees);
+    if (claims.size() > 1) {
+      throw InputRow.bad("it is given the systems " + claims + "; say which with --from-srid");
+    }
+    return claims.isEmpty() ? usualSrid : claims.getFirst();
   }
 
   /** Gives a shape the system of its row. */
@@ -82,12 +102,12 @@ final class RowCoordinates {
 
   /** A catalogue of images has shapes in degrees, beside the projected system of each image. */
   private Geometry unambiguous(Geometry shape) {
-    if (systems.isPresent()
+    if (shape.getSRID() != usualSrid
         && !InputOptions.isInDegrees(shape.getSRID())
         && DEGREES.covers(shape.getEnvelopeInternal())) {
       throw InputRow.bad(
-          "its coordinates may be degrees, or be in its %s %d; say which with --from-srid"
-              .formatted(systems.get().name(), shape.getSRID()));
+          "its coordinates may be degrees, or be in the system %d that it names; say which with --from-srid"
+              .formatted(shape.getSRID()));
     }
     return shape;
   }

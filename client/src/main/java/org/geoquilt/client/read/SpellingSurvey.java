@@ -5,11 +5,9 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.DateOrder;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -32,15 +30,17 @@ final class SpellingSurvey implements RowVisitor {
   }
 
   private final InputOptions hints;
+  private final boolean isSystemGiven;
   private final Map<String, Evidence> fields = new HashMap<>();
   private Heading heading;
-  private Optional<SystemColumn> systems;
+  private List<SystemColumn> systems;
 
   /** Whether the coordinates of the present row are degrees. */
   private boolean inDegrees;
 
   SpellingSurvey(InputFile file) {
     hints = file.hints();
+    isSystemGiven = file.isSystemGiven();
     file.visit(this);
   }
 
@@ -48,21 +48,19 @@ final class SpellingSurvey implements RowVisitor {
   public void heading(Heading heading) {
     this.heading = heading;
     systems =
-        hints.srid() == null
-            ? SystemColumn.among(heading.fields().stream().map(Column::name).toList())
-            : Optional.empty();
+        isSystemGiven
+            ? List.of()
+            : SystemColumn.among(heading.fields().stream().map(Column::name).toList());
   }
 
   @Override
   public void row(InputRow row) {
     inDegrees =
-        systems
-            .filter(column -> column.position() < row.values().size())
-            .map(
-                column ->
-                    column.named(row.values().get(column.position())).orElse(Geometries.WGS_84))
-            .map(InputOptions::isInDegrees)
-            .orElse(hints.inDegrees());
+        hints.inDegrees()
+            && systems.stream()
+                .filter(column -> column.position() < row.values().size())
+                .flatMapToInt(column -> column.named(row.values().get(column.position())).stream())
+                .allMatch(InputOptions::isInDegrees);
     for (int at = 0; at < row.values().size(); at++) {
       String value = row.values().get(at);
       if (value != null && !Spellings.meansNull(value)) {

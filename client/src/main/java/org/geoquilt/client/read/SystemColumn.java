@@ -3,7 +3,6 @@ package org.geoquilt.client.read;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,20 +28,20 @@ record SystemColumn(String name, int position, boolean isCertain) {
   /** Darwin Core asks for one of these where the datum is not known. */
   private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
 
-  static Optional<SystemColumn> among(List<String> names) {
+  static List<SystemColumn> among(List<String> names) {
     return Stream.of(CERTAIN, POSSIBLE)
         .flatMap(
             kind ->
                 IntStream.range(0, names.size())
                     .filter(at -> kind.matcher(names.get(at)).matches())
                     .mapToObj(at -> new SystemColumn(names.get(at), at, kind.equals(CERTAIN))))
-        .findFirst();
+        .toList();
   }
 
   /** The same for a column of shapes. Darwin Core's footprint has a system of its own. */
-  static Optional<SystemColumn> ofShapesAmong(List<String> names) {
+  static List<SystemColumn> ofShapesAmong(List<String> names) {
     int own = Iterables.indexOf(names, "footprintSRS"::equalsIgnoreCase);
-    return own < 0 ? among(names) : Optional.of(new SystemColumn(names.get(own), own, false));
+    return own < 0 ? among(names) : List.of(new SystemColumn(names.get(own), own, true));
   }
 
   /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */
@@ -58,9 +57,12 @@ record SystemColumn(String name, int position, boolean isCertain) {
     return srid;
   }
 
-  /** Returns the SRID of a code or a datum's name, and nothing for any other text or for null. */
+  /** Returns the SRID of a code, a definition or a datum's name, and otherwise nothing. */
   OptionalInt named(String value) {
     String text = Strings.nullToEmpty(value).strip();
+    if (text.contains("[\"")) {
+      return InputOptions.identify(text);
+    }
     Matcher code = CODE.matcher(text);
     if (code.matches() || code.usePattern(CODE_IN_TEXT).find(0)) {
       return OptionalInt.of(Integer.parseInt(code.group(1)));

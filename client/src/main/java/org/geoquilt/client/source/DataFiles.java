@@ -11,7 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -19,8 +19,14 @@ import java.util.regex.Pattern;
 
 /** Tells by their names which files of a folder, an archive or an S3 prefix hold rows. */
 final class DataFiles {
-  /** For the extension of a data file, those of the files that describe it. */
-  private static final Map<String, Pattern> SIDECARS = sidecars();
+  private static final Pattern SIDECARS_OF_SHAPEFILE =
+      Pattern.compile("shx|dbf|prj|cpg|cst|qpj|qmd|qml|qix|fix|sb[nx]|fb[nx]|ai[nh]|ixs|mxs|lyr");
+  private static final Pattern SIDECARS_OF_TEXT = Pattern.compile("prj|csvt|qpj|qmd|qml");
+
+  /** Delimited text is recognised by its content, so it may have any extension but these. */
+  private static final Pattern NOT_TEXT =
+      Pattern.compile(
+          "shp|gpkg(-.*)?|fgb|(geo)?parquet|.*json.*|zip|csvt|" + SIDECARS_OF_SHAPEFILE);
 
   /** What Spark, Hadoop, macOS and Windows leave beside data. It never holds rows. */
   private static final Pattern MARKER =
@@ -46,11 +52,12 @@ final class DataFiles {
     return name.replaceFirst("\\.[^./]*$", "");
   }
 
-  private static Map<String, Pattern> sidecars() {
-    Pattern ofShapefile =
-        Pattern.compile("shx|dbf|prj|cpg|cst|qpj|qmd|qml|qix|fix|sb[nx]|fb[nx]|ai[nh]|ixs|mxs|lyr");
-    Pattern ofText = Pattern.compile("prj|csvt|qpj|qmd|qml");
-    return Map.of("shp", ofShapefile, "csv", ofText, "tsv", ofText, "txt", ofText);
+  private static Optional<Pattern> sidecarsOf(String file) {
+    String extension = extension(uncompressed(file));
+    if (extension.equals("shp")) {
+      return Optional.of(SIDECARS_OF_SHAPEFILE);
+    }
+    return NOT_TEXT.matcher(extension).matches() ? Optional.empty() : Optional.of(SIDECARS_OF_TEXT);
   }
 
   /** Returns the stem that a file's sidecars have, which is {@code a} for {@code a.csv.gz}. */
@@ -122,7 +129,7 @@ final class DataFiles {
   }
 
   static boolean mayHaveCompanions(String file) {
-    return extension(file).equals("gpkg") || SIDECARS.containsKey(extension(uncompressed(file)));
+    return extension(file).equals("gpkg") || sidecarsOf(file).isPresent();
   }
 
   /** Returns whether a file is part of another, as its attributes are of a Shapefile. */
@@ -131,9 +138,9 @@ final class DataFiles {
     if (log.matches()) {
       return folded(log.group(1)).equals(folded(file));
     }
-    Pattern sidecars = SIDECARS.get(extension(uncompressed(file)));
-    return sidecars != null
-        && folded(stem(companion)).equals(folded(companionStem(file)))
-        && sidecars.matcher(extension(companion)).matches();
+    return folded(stem(companion)).equals(folded(companionStem(file)))
+        && sidecarsOf(file)
+            .filter(known -> known.matcher(extension(companion)).matches())
+            .isPresent();
   }
 }

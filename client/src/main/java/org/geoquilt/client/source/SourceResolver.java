@@ -173,6 +173,7 @@ public final class SourceResolver implements Closeable {
   private static boolean mayHold(String fileName, String layer) {
     return fileName.equalsIgnoreCase(layer)
         || DataFiles.stem(fileName).equalsIgnoreCase(layer)
+        || DataFiles.companionStem(fileName).equalsIgnoreCase(layer)
         || fileName.matches("(?is).*\\.gpkg");
   }
 }
