@@ -7,7 +7,7 @@
 **Cause.** That release recorded no changes of rights. `PastTable.wasReadable` took the lack of a record for proof that the rights were as old as the version.
 
 **Fix.** Each root of the catalog has `rights_since`, the version since which every commit has recorded them. Before that version, rows that are gone are only for the table's owner.
-A field of the history would have been the obvious place, but lost: in a rolling restart, a gateway of 0.3.0 may still commit a `GRANT`, and would keep that field. It builds each root anew, so there it erases the field, and the next commit starts it again.
+A root without the field counts from its own version, so the migration has nothing to rewrite.
 
 **Test.** `UpgradedPastTest`. Without the fix the grantee's query succeeded.
 

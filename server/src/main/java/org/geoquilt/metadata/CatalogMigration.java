@@ -10,7 +10,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 
 /**
- * An idempotent migration: brings a catalog of format 1 or 2 into the present format, in place.
+ * An idempotent migration: brings a catalog of an earlier format into the present format, in place.
  * Each entry says which format it has and is replaced by compare-and-set, so any number of
  * coordinators may run this at once, and it may be killed and begun again at any point.
  *
@@ -21,8 +21,8 @@ import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
  *       rewritten.
  *   <li>The head and the id counter go first. From then on, no earlier release can start, read or
  *       write.
- *   <li>All other entries of format 1 follow, a batch at a time. Those of format 2 are read as they
- *       are.
+ *   <li>All other entries of format 1 follow, a batch at a time. Those of formats 2 and 3 are read
+ *       as they are.
  *   <li>One commit adds the version that {@link NamespaceUpgrade} makes of the head.
  *   <li>The identity goes last, and says that it is done.
  * </ol>

@@ -24,7 +24,7 @@ final class EntryFormat {
   /** "GQCT". No entry of release 0.1 starts with it, so that release refuses ours. */
   private static final int MAGIC = 0x47514354;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /** The first with this frame. Its messages are read as they are, but lack the later fields. */
   private static final int FIRST_FRAMED_VERSION = 2;
@@ -71,7 +71,9 @@ final class EntryFormat {
   /** Whether an earlier release wrote the entry, and so can read it. */
   static boolean isEarlier(byte[] stored) {
     return isLegacy(stored)
-        || (stored.length >= HEADER_BYTES && versionOf(stored) == FIRST_FRAMED_VERSION);
+        || (stored.length >= HEADER_BYTES
+            && versionOf(stored) >= FIRST_FRAMED_VERSION
+            && versionOf(stored) < VERSION);
   }
 
   /** The same message in the present format, which earlier releases refuse. */

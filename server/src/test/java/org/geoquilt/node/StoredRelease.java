@@ -20,6 +20,9 @@ public record StoredRelease(String name) {
   /** With one coordinator. */
   public static final StoredRelease SECOND = new StoredRelease("release-0.2");
 
+  /** It has one coordinator too. */
+  public static final StoredRelease THIRD = new StoredRelease("release-0.3");
+
   /** Of the administrator. */
   static final String PASSWORD = "fixture";
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.SavedLabel;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
@@ -52,7 +54,7 @@ class UpgradeTest {
     return logIn("geoquilt", StoredRelease.PASSWORD);
   }
 
-  private void requireTheSameAnswers() throws IOException, SQLException {
+  private List<String> answers() throws IOException, SQLException {
     List<String> answers = new ArrayList<>();
     try (SqlClient analyst = administrator()) {
       analyst.run("SET TIME ZONE 'UTC'");
@@ -60,6 +62,11 @@ class UpgradeTest {
         answers.addAll(analyst.run(question));
       }
     }
+    return answers;
+  }
+
+  private void requireTheSameAnswers() throws IOException, SQLException {
+    List<String> answers = answers();
     // Those releases had no owners or grants to list.
     answers.removeIf(line -> line.startsWith("rights|"));
     assertThat(withSerialsAsBefore(answers))
@@ -239,6 +246,33 @@ class UpgradeTest {
     cluster = new TestCluster(directory, 1, 4);
     requireTheSameAnswers();
     requireTheSameUsersAndRules();
+  }
+
+  /** That release reads entries up to format 3, and cannot start without these three. */
+  @Test
+  void testThirdReleaseIsReadAsItIsAndThenShutOut() throws Exception {
+    StoredRelease.THIRD.unpackInto(directory);
+    cluster = new TestCluster(directory, 1, 4);
+
+    assertThat(answers()).isEqualTo(Files.readAllLines(directory.resolve("answers")));
+    try (ZooKeeperStore store = new CatalogCopies(cluster).connect(1)) {
+      assertThat(List.of("/geoquilt", "/geoquilt/head", "/geoquilt/ids"))
+          .map(path -> ByteBuffer.wrap(store.read(path).orElseThrow().data()).getInt(Integer.BYTES))
+          .allMatch(format -> format > 3);
+    }
+    requireTheSameUsersAndRules();
+  }
+
+  @Test
+  void testBackupOfTheThirdReleaseIsRestored() throws Exception {
+    StoredRelease.THIRD.unpackInto(directory);
+    cluster = new TestCluster(Files.createDirectory(directory.resolve("new")), 1, 1);
+    try (Connection connection = cluster.connect()) {
+      assertThat(new Restore(connection, directory.resolve("backup")).run().rows()).isEqualTo(437);
+    }
+    try (SqlClient ann = logIn("ann", "ann reads")) {
+      assertThat(ann.run("SELECT count(*), sum(id) FROM spots")).containsExactly("414|99981");
+    }
   }
 
   @Test

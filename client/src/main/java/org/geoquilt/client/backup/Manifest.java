@@ -31,7 +31,7 @@ import org.geoquilt.data.format.Quoting;
  * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
  *
  * <pre>
- * File       := {"format": 3, "sha256": hex, "backup": Backup}
+ * File       := {"format": 4, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
  *                "audit": [[text*]*], "dependencies": [[text, text]*], "gaps": [text*],
@@ -39,11 +39,12 @@ import org.geoquilt.data.format.Quoting;
  * Named      := {"name": text, "backup": Backup}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
- * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text}
+ * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text,
+ *                "plain": true or absent}
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
- * Release 0.3.0 wrote neither dependencies nor gaps.
+ * Format 3 has no dependencies, gaps or plain labels.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -64,7 +65,7 @@ public record Manifest(
     List<String> gaps,
     Map<String, Manifest> namedSnapshots) {
   static final String FILE = "manifest.json";
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
