@@ -22,7 +22,6 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.planner.Planner;
-import org.geoquilt.sql.planner.PlannerWarmUp;
 import org.geoquilt.sql.statement.Statement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +68,7 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
           }
         };
     long since = System.currentTimeMillis() - RECENT.toMillis();
-    List<String> texts =
+    List<QueryStatus> recent =
         driver.queries().reversed().stream()
             .filter(
                 query ->
@@ -79,17 +78,17 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
                 query ->
                     Math.max(query.gatewayCpuMillis(), query.busiestWorkerCpuMillis())
                         < QUICK_MILLIS)
-            .map(QueryStatus::sql)
             .toList();
-    if (texts.size() >= BUSY_QUERIES) {
+    if (recent.size() >= BUSY_QUERIES) {
       AtomicInteger next = new AtomicInteger();
       LongAdder replayed = new LongAdder();
       Runnable analyst =
           () -> {
             for (int at = next.getAndIncrement();
-                at < ROUNDS * texts.size() && System.nanoTime() - deadline < 0;
+                at < ROUNDS * recent.size() && System.nanoTime() - deadline < 0;
                 at = next.getAndIncrement()) {
-              replayed.add(replay(texts.get(at % texts.size()), QUERY_LIMIT, checkpoint) ? 1 : 0);
+              QueryStatus query = recent.get(at % recent.size());
+              replayed.add(replay(query.sql(), query.user(), QUERY_LIMIT, checkpoint) ? 1 : 0);
             }
           };
       Stream.generate(() -> Thread.ofPlatform().daemon().name(NAME).start(analyst))
@@ -101,22 +100,25 @@ public record QueryReplay(Catalog catalog, QueryDriver driver) {
   }
 
   /** Runs a statement if it is a query without effects, and says whether that completed. */
-  boolean replay(String text, Duration limit, Runnable checkpoint) {
+  boolean replay(String text, String user, Duration limit, Runnable checkpoint) {
     try {
-      return Checkpoint.during(checkpoint, () -> planAndRun(text, limit));
+      return Checkpoint.during(checkpoint, () -> planAndRun(text, user, limit));
     } catch (RuntimeException | StackOverflowError _) {
       return false;
     }
   }
 
-  private boolean planAndRun(String text, Duration limit) {
+  private boolean planAndRun(String text, String user, Duration limit) {
     List<Statement> statements = StatementParser.parse(text);
     if (statements.size() != 1 || !(statements.getFirst() instanceof Statement.Query select)) {
       return false;
     }
     try (SnapshotPin pin = catalog.pin()) {
-      Plan plan = Planner.plan(select, new PlannerWarmUp(pin.snapshot()), List.of()).plan();
-      if (!Determinism.isDeterministic(plan)) {
+      catalog.users().refreshAfterPin();
+      var environment = new ReplayEnvironment(pin.snapshot(), user, catalog.users().roles());
+      Plan plan = Planner.plan(select, environment, List.of()).plan();
+      if (!Determinism.isDeterministic(plan)
+          || !environment.rights().takeAuditedReads().isEmpty()) {
         return false;
       }
       try (Query query = driver.start(new QueryRequest(plan, pin.snapshot(), CLIENT, NAME))) {

@@ -32,7 +32,8 @@ class QueryReplayTest {
               MemoryBudget.ofNode(64 << 20, spill),
               gateway.catalog()::pin);
       QueryReplay replay = new QueryReplay(gateway.catalog(), driver);
-      Predicate<String> runs = text -> replay.replay(text, Duration.ofMinutes(10), () -> {});
+      Predicate<String> runs =
+          text -> replay.replay(text, "geoquilt", Duration.ofMinutes(10), () -> {});
 
       assertThat(runs).accepts("SELECT count(*) FROM t a JOIN t b USING (i)");
       assertThat(runs)
@@ -47,6 +48,13 @@ class QueryReplayTest {
                   "SELECT pg_sleep(0)"));
       assertThat(client.run("SELECT sum(i) FROM t")).containsExactly("1");
       assertThat(client.run("SELECT nextval('s')")).containsExactly("1");
+
+      // All readers see in system.queries whether a replay has failed.
+      client.run("CREATE USER ann IN ROLE reader");
+      client.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+      String failsOnHiddenRow = "SELECT 1 / (i - 1) FROM t";
+      assertThat(runs).rejects(failsOnHiddenRow);
+      assertThat(replay.replay(failsOnHiddenRow, "ann", Duration.ofMinutes(10), () -> {})).isTrue();
     }
   }
 }
