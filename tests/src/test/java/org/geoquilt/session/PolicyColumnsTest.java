@@ -92,4 +92,42 @@ class PolicyColumnsTest extends RightsFixture {
 
     assertDenied(ann, "FETCH ALL c");
   }
+
+  @Test
+  void testNewConditionSeesAColumnThatIsNewerThanTheKeptOne() throws SQLException {
+    createGuarded("grown", "true");
+    administrator.run(
+        """
+        ALTER POLICY p ON grown WITH CHECK (id IN (SELECT id FROM grown_open));
+        ALTER TABLE grown_open ADD rare boolean DEFAULT false;
+        ALTER POLICY p ON grown USING (rare IN (SELECT rare FROM grown_open))
+        """);
+
+    assertThat(ann.run("SELECT id FROM grown")).containsExactly("1");
+  }
+
+  @Test
+  void testOneNameDoesNotMeanTwoTables() throws SQLException {
+    createGuarded("torn", "id IN (SELECT id FROM $_open)");
+    administrator.run("ALTER TABLE torn_open RENAME TO torn_old; CREATE TABLE torn_open (id int)");
+
+    assertFails(
+        "0A000",
+        administrator,
+        "ALTER POLICY p ON torn WITH CHECK (id IN (SELECT id FROM torn_open))");
+  }
+
+  @Test
+  void testUndoOfTwoRenamesKeepsThePolicy() throws SQLException {
+    createGuarded("undone", "true");
+    administrator.run(
+        "ALTER TABLE undone ADD hidden boolean DEFAULT false; ALTER POLICY p ON undone USING (NOT hidden AND NOT rare)");
+    String version = administrator.run("TABLE system.snapshot").getFirst();
+    administrator.run(
+        "ALTER TABLE undone RENAME rare TO unused; ALTER TABLE undone RENAME hidden TO rare");
+
+    administrator.run("CALL system.restore_table('undone', '%s')".formatted(version));
+
+    assertThat(ann.run("SELECT id FROM undone")).containsExactly("1");
+  }
 }

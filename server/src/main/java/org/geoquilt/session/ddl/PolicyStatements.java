@@ -21,6 +21,7 @@ import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.NameEnvironment;
@@ -65,7 +66,7 @@ record PolicyStatements(RightsEditor editor) {
     switch (change) {
       case RightsChange.CreatePolicy(_, Policy policy) ->
           policies.add(
-              bind(policy.mapConditions(text -> validated(text, table)), table, List.of()));
+              bind(policy.mapConditions(text -> validated(text, table)), table, List.of("", "")));
       case RightsChange.AlterPolicy alter -> {
         Policy old = find(alter.name(), table).orElseThrow(() -> missing(alter.name(), table));
         policies.set(policies.indexOf(old), altered(PolicyColumns.named(old, table), alter, table));
@@ -130,6 +131,7 @@ record PolicyStatements(RightsEditor editor) {
 
   /**
    * Resolves the policy's roles, and the names in those conditions that are not kept as they were.
+   * The list has USING and WITH CHECK, each empty unless it is kept.
    */
   private Policy bind(Policy policy, Table table, List<String> kept) {
     if (policy.command() == Policy.Command.INSERT && !policy.using().isEmpty()) {
@@ -143,8 +145,10 @@ record PolicyStatements(RightsEditor editor) {
     Map<TableName, ViewSource> sources = new LinkedHashMap<>();
     Statement.Query query =
         new Statement.Query(
-            Lexer.tokens(
-                policy.mapConditions(text -> kept.contains(text) ? "" : text).asView().query()));
+            selecting(
+                List.of(
+                    kept.getFirst().isEmpty() ? policy.using() : "",
+                    kept.getLast().isEmpty() ? policy.check() : "")));
     StatementContext context = editor.context();
     List<Token> from = Lexer.tokens("FROM " + context.names().qualifiedName(table));
     List<ViewSource> added =
@@ -158,7 +162,10 @@ record PolicyStatements(RightsEditor editor) {
           || (editor.namespace().isTemporary(used) && !editor.namespace().isTemporary(table))) {
         throw SqlException.unsupported("a policy that uses a sequence or a temporary table");
       }
-      sources.putIfAbsent(new TableName(source.schema(), source.name()), source);
+      sources.merge(
+          new TableName(source.schema(), source.name()),
+          source,
+          (earlier, later) -> rebound(earlier, later, kept));
     }
     Policy named =
         new Policy(
@@ -170,6 +177,25 @@ record PolicyStatements(RightsEditor editor) {
             policy.check(),
             List.copyOf(sources.values()));
     return PolicyColumns.bind(named, table, editor.context());
+  }
+
+  /** Both conditions share their sources, so the one that is kept must fit a name's new meaning. */
+  private ViewSource rebound(ViewSource earlier, ViewSource later, List<String> kept) {
+    if (earlier.equals(later)) {
+      return later;
+    }
+    TableReferences keptText = new TableReferences(selecting(kept));
+    if (earlier.oid() != later.oid()
+        || editor
+            .namespace()
+            .table(later.oid())
+            .filter(table -> keptText.mayUse(ViewText.changedNames(earlier, table)))
+            .isPresent()) {
+      throw SqlException.unsupported(
+          "altering one condition of a policy after \"" + later.name() + "\" has changed",
+          "Give both USING and WITH CHECK.");
+    }
+    return later;
   }
 
   /**
@@ -188,5 +214,10 @@ record PolicyStatements(RightsEditor editor) {
     List<Token> fixed =
         Lexer.tokens(TimeLiterals.ofView(CallBinding.withCasts(query, context), anySession));
     return Token.written(fixed.subList(start.size(), fixed.size()));
+  }
+
+  private static List<Token> selecting(List<String> conditions) {
+    return Lexer.tokens(
+        "SELECT " + String.join(", ", Iterables.filter(conditions, text -> !text.isEmpty())));
   }
 }
