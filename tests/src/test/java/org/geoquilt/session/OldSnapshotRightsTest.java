@@ -189,4 +189,17 @@ class OldSnapshotRightsTest extends RightsFixture {
       other.run("ROLLBACK");
     }
   }
+
+  @Test
+  void testLaterPolicyDoesNotTrustAnEarlierMember() throws SQLException {
+    createNests("entrusted", "false");
+    administrator.run(
+        "CREATE TABLE trustees AS SELECT 'ann' AS who; GRANT SELECT ON trustees TO ann");
+    ann.run(BEGIN);
+
+    administrator.run("DELETE FROM trustees");
+    administrator.run("ALTER POLICY p ON entrusted USING (current_user IN (TABLE trustees))");
+
+    assertFails("40001", ann, "SELECT geom FROM entrusted");
+  }
 }

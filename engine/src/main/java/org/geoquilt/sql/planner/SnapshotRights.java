@@ -1,10 +1,13 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
@@ -106,11 +109,27 @@ final class SnapshotRights {
           "The right is newer than the transaction. Begin another.",
           null);
     }
-    if (hasLostValues
+    if ((hasLostValues || trustsChangedRows(now, states))
         && !PolicyConditions.of(rights.authorityAt(role, states.pinned().version()), then)
             .passesAllOf(PolicyConditions.of(today, now))) {
       throw conflict("the policies of " + Authority.describe(table));
     }
+  }
+
+  /** Whether the table's policies read, at any depth, a table whose rows have changed since. */
+  private static boolean trustsChangedRows(Table guarded, CommittedStates states) {
+    Namespace today = states.latest().namespace();
+    Traverser<Relation> sources =
+        Traverser.forGraph(
+            user ->
+                user.dependencies().stream().flatMap(oid -> today.relation(oid).stream()).toList());
+    return Streams.stream(sources.breadthFirst(guarded))
+        .skip(1)
+        .anyMatch(
+            source ->
+                source instanceof Table now
+                    && states.then(now).orElse(null) instanceof Table then
+                    && (now.id() != then.id() || !now.hasRowsOf(then)));
   }
 
   /** Fails unless today's policies on the table name the same columns in the old snapshot. */
