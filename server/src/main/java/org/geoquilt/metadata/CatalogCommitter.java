@@ -96,6 +96,9 @@ record CatalogCommitter(
     definitions.charge(base, change.next(), byLoader, System.nanoTime());
     if (!byLoader) {
       AuditLog.checkCanName(request.audit());
+      if (space.isCrowded()) {
+        DefinitionQuota.checkWhileCrowded(base.namespace(), change.next().namespace());
+      }
     }
     CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
     LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);

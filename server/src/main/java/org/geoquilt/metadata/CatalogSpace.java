@@ -59,6 +59,10 @@ public final class CatalogSpace {
     return isRaised(FULL);
   }
 
+  boolean isCrowded() {
+    return isRaised(CROWDED);
+  }
+
   private boolean isRaised(String flag) {
     return entries.store().read(flag).isPresent();
   }

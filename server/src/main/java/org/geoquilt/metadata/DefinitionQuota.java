@@ -31,6 +31,9 @@ final class DefinitionQuota {
   /** All such users together leave this much of the quota, and half of a burst, to the others. */
   private static final long RESERVED_CHARACTERS = MAX_CHARACTERS / 4;
 
+  /** An owner with no more than this may use half of that reserve, and a crowded catalog. */
+  private static final long ASSURED_CHARACTERS = 32 << 10;
+
   /** What a table costs besides its text, and what a column or a rule does. */
   private static final int PER_TABLE = 100;
 
@@ -84,19 +87,42 @@ final class DefinitionQuota {
             .map(change -> change.after().owner())
             .collect(Collectors.toSet());
     for (String owner : growing) {
-      long owned =
-          next.relations().stream()
-              .filter(each -> each.owner().equals(owner))
-              .mapToLong(DefinitionQuota::size)
-              .sum();
-      if (owned > SHARE_CHARACTERS || size(next) > MAX_CHARACTERS - RESERVED_CHARACTERS) {
+      long owned = ownedBy(owner, next);
+      long reserved = owned > ASSURED_CHARACTERS ? RESERVED_CHARACTERS : RESERVED_CHARACTERS / 2;
+      if (owned > SHARE_CHARACTERS || size(next) > MAX_CHARACTERS - reserved) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "without the role loader, definitions can grow to %d characters for one owner and %d in all"
-                .formatted(SHARE_CHARACTERS, MAX_CHARACTERS - RESERVED_CHARACTERS),
+                .formatted(SHARE_CHARACTERS, MAX_CHARACTERS - reserved),
             "Drop some, temporary ones too. Keep long constants in rows.",
             null);
       }
+    }
+  }
+
+  private static long ownedBy(String owner, Namespace namespace) {
+    return namespace.relations().stream()
+        .filter(each -> each.owner().equals(owner))
+        .mapToLong(DefinitionQuota::size)
+        .sum();
+  }
+
+  /**
+   * Checks a change by a user who is no loader while the catalog is crowded. Open transactions keep
+   * the earlier states of long definitions, by which such a user could stop every load.
+   */
+  static void checkWhileCrowded(Namespace base, Namespace next) {
+    if (next.changesSince(base).stream()
+        .filter(change -> defines(change) || changesProtection(change))
+        .map(change -> change.after().owner())
+        .distinct()
+        .anyMatch(owner -> ownedBy(owner, next) > ASSURED_CHARACTERS)) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "the catalog is half full, so only a loader can change the definitions of an owner who has over %d characters"
+              .formatted(ASSURED_CHARACTERS),
+          "End old transactions and cursors, or drop some definitions.",
+          null);
     }
   }
 

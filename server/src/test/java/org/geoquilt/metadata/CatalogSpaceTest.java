@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -204,5 +205,46 @@ class CatalogSpaceTest {
     coordinator.close();
     load.join();
     assertThat(gateway.latest().requireTable("t").rows()).isOne();
+  }
+
+  /** Commits, as a user without a role, a table of that user's with a check of this text. */
+  private void define(String user, String check) {
+    long id = gateway.newId();
+    try (Lease lease = gateway.openLoad(null)) {
+      gateway.commit(
+          lease,
+          new LoadRequest(null, false, user, null, List.of(), 0, List.of()),
+          base -> {
+            Table table =
+                base.tables().stream()
+                    .filter(each -> each.name().equals(user))
+                    .findAny()
+                    .orElse(new Table(id, user, List.of(), List.of()))
+                    .withRules(List.of(new TableRule.Check("c", check)));
+            return new CatalogChange(
+                base.withTable((Table) table.withRights(user, Protection.INITIAL)));
+          });
+    }
+  }
+
+  @Test
+  void testGreedyUsersLeaveRoomForAModestOnesDefinitions() {
+    for (int user = 0; user < 6; user++) {
+      define("greedy" + user, "x".repeat(2 * LONG - 200));
+    }
+
+    assertThatThrownBy(() -> define("late", "x".repeat(LONG))).hasMessageContaining("in all");
+    define("modest", "x".repeat(2000));
+  }
+
+  @Test
+  void testUserWithLongDefinitionsCannotFillACrowdedCatalog() {
+    define("greedy", "x".repeat(LONG));
+
+    coordinator.space().report(60, 100);
+
+    assertThatThrownBy(() -> define("greedy", "y".repeat(LONG))).hasMessageContaining("half full");
+    define("modest", "x");
+    define("greedy", "x");
   }
 }

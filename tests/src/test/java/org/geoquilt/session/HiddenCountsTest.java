@@ -62,8 +62,8 @@ class HiddenCountsTest extends RightsFixture {
     administrator.run(
         """
         TRUNCATE dens;
-        INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, 999) g;
-        CREATE TABLE woods AS SELECT ST_MakeEnvelope(0, 0, 9, 9, 4326) AS geom
+        INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, 50000) g;
+        CREATE TABLE woods AS SELECT ST_MakeEnvelope(g / 1e3, 0, g / 1e3 + 0.01, 1, 4326) AS geom FROM generate_series(1, 50000) g
         """);
 
     assertThat(

@@ -26,8 +26,13 @@ public final class SessionMemory implements AutoCloseable {
   private static final long BYTES_OF_A_USER = Runtime.getRuntime().maxMemory() / 4;
   private static final long BYTES_OF_ALL = Runtime.getRuntime().maxMemory() / 8 * 5;
 
-  /** A user may keep so many, whatever the others do. */
+  /** Beyond that, a user may still keep so many, until all together keep the second number. */
   private static final long ASSURED_BYTES = BYTES_OF_A_USER / 16;
+
+  private static final long BYTES_WITH_RESERVE = Runtime.getRuntime().maxMemory() / 4 * 3;
+
+  /** A user may keep so many whatever the others do. For all connections, that is an eighth. */
+  private static final long LEAST_BYTES = Runtime.getRuntime().maxMemory() / 16_384;
 
   /** Besides its text: the objects of a token, and those of anything else that is kept. */
   private static final long TOKEN_BYTES = 80;
@@ -89,7 +94,7 @@ public final class SessionMemory implements AutoCloseable {
 
   private void count(Object thing, long counted) {
     long used = USED.addAndGet(user, counted);
-    if (counted > 0 && used > ASSURED_BYTES && used > limit(used)) {
+    if (counted > 0 && used > LEAST_BYTES && used > limit(used)) {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
@@ -103,7 +108,9 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Of a user who has so many bytes now. */
   private static long limit(long used) {
-    return Math.clamp(BYTES_OF_ALL - (USED.sum() - used), ASSURED_BYTES, BYTES_OF_A_USER);
+    long others = USED.sum() - used;
+    long assured = Math.clamp(BYTES_WITH_RESERVE - others, LEAST_BYTES, ASSURED_BYTES);
+    return Math.clamp(BYTES_OF_ALL - others, assured, BYTES_OF_A_USER);
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.node.TestCluster;
@@ -214,5 +215,23 @@ class SessionMemoryTest {
 
   private static String url() {
     return "jdbc:postgresql://127.0.0.1:" + CLUSTER.port(1) + "/geoquilt";
+  }
+
+  @Test
+  void testManyModestUsersDoNotFillTheHeap() {
+    long permille = Runtime.getRuntime().maxMemory() / 1000;
+    List<SessionMemory> users =
+        IntStream.range(0, 200).mapToObj(n -> new SessionMemory("modest" + n)).toList();
+    try {
+      for (SessionMemory user : users) {
+        assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(_ -> user.keep(this, permille)))
+            .hasMessageContaining("out of memory");
+      }
+
+      assertThat(users.stream().mapToLong(user -> user.bytesOf(this)).sum())
+          .isLessThan(760 * permille);
+    } finally {
+      users.forEach(SessionMemory::close);
+    }
   }
 }
