@@ -30,8 +30,6 @@ import org.geoquilt.storage.layer.LayerStore;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.write.SegmentMerger;
 import org.geoquilt.storage.write.Spools;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One worker's segments, and the layers that they make up. Whatever it reports is synced, and a
@@ -39,7 +37,6 @@ import org.slf4j.LoggerFactory;
  * the lock guards the list of segments, and is never held while a file is read or written.
  */
 public final class SegmentStore implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
 
   /** The bytes of a segment file, or none. */
   public interface Content {

@@ -3,16 +3,19 @@ package org.geoquilt.storage.write;
 import static org.geoquilt.storage.Segment.RUN_ROWS;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Grid;
-import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
 
@@ -24,7 +27,10 @@ final class DamagedCopy {
   /** In place of a row's number: it may be one of those whose ids are lost. */
   static final int UNKNOWN = -2;
 
+  private static final int SAMPLED_ROWS = 256;
+
   final SegmentFile file;
+  private final Map<SegmentFile, Boolean> likenesses = new HashMap<>();
   private final IntFunction<Optional<Long>> inferId;
 
   /** This is the same file, read without its checksums. It is null unless guesses are wanted. */
@@ -39,12 +45,34 @@ final class DamagedCopy {
     this.inferId = inferId;
   }
 
-  /** Whether two files of one table have the same rows wherever both cover. */
-  static boolean haveSameRows(SegmentFile one, SegmentFile other) {
-    Optional<LayerHeader> layer = one.schema().layer();
-    return one.identity().equals(other.identity())
-        || (layer.filter(header -> header.oldest() <= header.through()).isPresent()
-            && layer.equals(other.schema().layer()));
+  /**
+   * Whether the two files may be taken to have the same rows wherever both cover. Merged files with
+   * one header need not: either may be an archive, or have left more deleted rows to one. So a
+   * likeness is enough only where guesses are wanted, since the original checksums then judge the
+   * result.
+   */
+  boolean isReplicaOf(SegmentFile other) {
+    return file.identity().equals(other.identity())
+        || (unchecked != null && likenesses.computeIfAbsent(other, this::seemsToHaveRowsOf));
+  }
+
+  /** Whether the other file is of the same layer, and lacks none of a sample of this one's rows. */
+  private boolean seemsToHaveRowsOf(SegmentFile other) {
+    DamagedCopy searched = new DamagedCopy(other, null, _ -> Optional.empty());
+    return file.schema().layer().isPresent()
+        && file.schema().layer().equals(other.schema().layer())
+        && IntStream.iterate(
+                0, row -> row < file.rows(), row -> row + 1 + file.rows() / SAMPLED_ROWS)
+            .noneMatch(
+                row ->
+                    tryRead(() -> searched.lacks(file.rowId(row), file.homeKey(row)))
+                        .orElse(false));
+  }
+
+  private boolean lacks(long rowId, long homeKey) {
+    int[] found = new int[1];
+    find(Long2IntMaps.singleton(rowId, 0), homeKey, homeKey, found);
+    return found[0] == ABSENT && file.coverage().contains(homeKey);
   }
 
   /** Empty if the read needs a bad block. */

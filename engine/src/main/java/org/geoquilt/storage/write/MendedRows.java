@@ -127,9 +127,19 @@ final class MendedRows {
           number(ROW_ID, row));
     }
     Read<Long> read = (fields, at) -> fields.number(field).get(at);
-    return borrow(row, _ -> true, read)
-        .orElseGet(
-            () -> vote(new TieBreaks.Field(false, field), row, guesses(row, _ -> true, read)));
+    Predicate<SegmentFile> hasIt = isOfVersions(field) ? this::hasSameVersions : _ -> true;
+    return borrow(row, hasIt, read)
+        .orElseGet(() -> vote(new TieBreaks.Field(false, field), row, guesses(row, hasIt, read)));
+  }
+
+  private boolean isOfVersions(int field) {
+    return field >= SegmentFields.numberCount(own.file.storedColumns());
+  }
+
+  /** A load's file has no versions, and an appended table's merged file has that table's. */
+  private boolean hasSameVersions(SegmentFile file) {
+    return file.schema().layer().isPresent()
+        && file.identity().nonce() == own.file.identity().nonce();
   }
 
   /** Files differ only in what they have of a giant's shape. */
@@ -193,7 +203,9 @@ final class MendedRows {
       Optional<SoundBytes> bytes =
           switch (at) {
             case DamagedCopy.UNKNOWN -> Optional.empty();
-            case DamagedCopy.ABSENT -> Optional.of(SoundBytes.of(BlobBuffer.EMPTY));
+            case DamagedCopy.ABSENT ->
+                Optional.of(SoundBytes.of(BlobBuffer.EMPTY))
+                    .filter(_ -> own.isReplicaOf(copy.file));
             default -> tryRead(() -> copy.file.fields().blob(FRAGMENTS).soundBytes(at));
           };
       bytes.ifPresent(some -> copies.add(new FragmentPatchwork.Copy(copy.file.coverage(), some)));
@@ -210,7 +222,8 @@ final class MendedRows {
       Optional<MemorySegment> fragments =
           switch (at) {
             case DamagedCopy.UNKNOWN -> Optional.empty();
-            case DamagedCopy.ABSENT -> Optional.of(BlobBuffer.EMPTY);
+            case DamagedCopy.ABSENT ->
+                Optional.of(BlobBuffer.EMPTY).filter(_ -> own.isReplicaOf(other.file));
             default ->
                 tryRead(() -> other.file.fields().blob(FRAGMENTS).get(at))
                     .or(() -> other.guess(fields -> fields.blob(FRAGMENTS).get(at)));

@@ -40,7 +40,7 @@ import org.geoquilt.storage.format.SegmentFile;
  * The files may cover different keys and versions, and may all be damaged. For one thread.
  *
  * <p>Rows are matched by their ids. Where a file's ids are bad they are inferred: it holds just the
- * rows that are present in its coverage, in a known order. So if the files of the same versions
+ * rows that are present in its coverage, in a known order. So if the files of the same part
  * together show as many such rows as it has, then those are its rows. Failing that, a {@link
  * RowAlignment} finds them by their positions.
  */
@@ -49,6 +49,7 @@ public final class SegmentMender implements AutoCloseable {
 
   private final Volume scratch;
   private final List<SegmentFile> files;
+  private final Map<SegmentFile, SegmentFile> unchecked;
   private final DamagedCopy own;
   private final MendedRows rows;
 
@@ -71,12 +72,11 @@ public final class SegmentMender implements AutoCloseable {
       TieBreaks ties,
       Volume scratch) {
     this.scratch = scratch;
+    this.unchecked = unchecked;
     files = new ArrayList<>(others);
     files.removeIf(file -> !mayHaveRowsOf(damaged, file));
-    own = open(damaged, unchecked.get(damaged));
-    rows =
-        new MendedRows(
-            own, files.stream().map(file -> open(file, unchecked.get(file))).toList(), ties);
+    own = open(damaged);
+    rows = new MendedRows(own, files.stream().map(this::open).toList(), ties);
     files.add(damaged);
     runBounds = damaged.onlyPoints() ? null : tryRead(damaged::runBounds).orElse(null);
   }
@@ -106,21 +106,22 @@ public final class SegmentMender implements AutoCloseable {
     }
   }
 
-  private DamagedCopy open(SegmentFile file, SegmentFile unchecked) {
+  private DamagedCopy open(SegmentFile file) {
     Supplier<Optional<MergeOrder>> inferred = Suppliers.memoize(() -> inferIds(file));
     Supplier<RowAlignment> aligned = Suppliers.memoize(() -> new RowAlignment(withReplicas(file)));
     return new DamagedCopy(
         file,
-        unchecked,
+        unchecked.get(file),
         row -> inferred.get().map(ids -> ids.get(row)).or(() -> aligned.get().rowId(row)));
   }
 
   /** The file, and then the others that have the same rows at some of its keys. */
   private List<SegmentFile> withReplicas(SegmentFile target) {
+    DamagedCopy copy = new DamagedCopy(target, unchecked.get(target), _ -> Optional.empty());
     return Stream.concat(
             Stream.of(target),
             files.stream()
-                .filter(file -> file != target && DamagedCopy.haveSameRows(file, target))
+                .filter(file -> file != target && copy.isReplicaOf(file))
                 .filter(file -> file.coverage().intersects(target.coverage())))
         .toList();
   }
