@@ -167,6 +167,7 @@ public final class LayerCompactor {
       reserve(table, log.version());
       absorb(log, keys);
       store.splitAtFloor(log);
+      store.forgetTruncated(log);
       table.checkpoint = table.checkpoint == null ? order : order.after(table.checkpoint);
       table.settled = false;
       table.changes.forget(0, log.base());

@@ -245,8 +245,7 @@ public final class LayerStore {
       List<Layer> next =
           set.withoutCovered(Stream.concat(added.stream(), table.synced.stream()).toList());
       // A manifest whose write fails may still be the one that the next start finds. The files of
-      // the
-      // old one are then not listed, so its own must stay.
+      // the old one are then not listed, so its own must stay.
       mayBeListed = true;
       saveOrRestore(table, next, added);
       List<Long> unused;
@@ -327,6 +326,22 @@ public final class LayerStore {
     }
     unused.forEach(files::delete);
     deleteUnused(added);
+  }
+
+  /**
+   * Gives up the layers in memory that a truncation has left behind. No checkpoint replaces those.
+   */
+  void forgetTruncated(ChangeLog log) {
+    TableLayers table = set.table(log.storage());
+    List<Long> unused = List.of();
+    synchronized (set) {
+      List<Layer> kept =
+          table.inMemory.stream().filter(layer -> layer.from() >= log.floor()).toList();
+      if (kept.size() < table.inMemory.size()) {
+        unused = set.replace(table, table.synced, kept);
+      }
+    }
+    unused.forEach(files::delete);
   }
 
   /** Writes the manifests anew that are damaged or gone. */

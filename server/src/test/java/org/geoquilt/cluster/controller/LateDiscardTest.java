@@ -126,6 +126,25 @@ class LateDiscardTest {
         .isEmpty();
   }
 
+  @Test
+  void testTruncatedPartGoesThoughALayerInMemoryHadIt() {
+    TestLayers.follow(store);
+    store.add(
+        1, out -> RandomRows.of(new Random(1), 20, 0, true).part(1).writeTo(KeyRanges.ALL, out));
+    ChangeLog log =
+        ChangeLog.empty(STORAGE).with(1, List.of(new PartRef(1, false, KeyRanges.ALL)), List.of());
+    for (long version = 2; version <= 10; version++) {
+      log = log.with(version, List.of(new PartRef(version, false, KeyRanges.NONE)), List.of());
+    }
+    store.layers().snapshot(log);
+    store.compactor().mergeRecent(STORAGE);
+    assertThat(store.layers().uses(1)).isTrue();
+
+    load(log.after(10), 21);
+
+    assertThat(store.layers().uses(1)).isFalse();
+  }
+
   private ChangeLog load(ChangeLog log, long version) {
     RandomRows rows = RandomRows.of(new Random(version), 20, 1000 * version, true);
     store.add(version, out -> rows.part(version).writeTo(KeyRanges.ALL, out));
