@@ -80,9 +80,7 @@ final class LogTrimmer {
       return;
     }
     ReplicaReports reports = fanOut.reports();
-    shortOfSpace =
-        reports.inventories().values().stream()
-            .anyMatch(disk -> disk.layers().shortOfSpace() && disk.bytes() > 0);
+    shortOfSpace = reports.lackSpaceForQuorum(catalog.latest().layout());
     if (catalog.latest().keptLogs().stream().anyMatch(this::isDue)) {
       try (Lease lease = catalog.openWrite()) {
         CutoverPriority.update(catalog, lease, head -> trimmed(head, reports));
@@ -91,7 +89,7 @@ final class LogTrimmer {
     order(catalog.retention(), reports);
   }
 
-  /** Whether a step since the last call has found a worker with rows short of space. */
+  /** Whether a step since the last call has found too many workers short of space. */
   boolean takeShortage() {
     boolean found = shortOfSpace;
     shortOfSpace = false;

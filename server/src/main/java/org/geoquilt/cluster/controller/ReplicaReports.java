@@ -1,10 +1,12 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.NamedSnapshot;
 import org.geoquilt.catalog.Snapshot;
@@ -13,6 +15,7 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 
 /**
@@ -90,6 +93,23 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
     return byOne.equals(KeyRanges.ALL)
         ? log
         : log.within(byOne.union(Inventory.heldTogether(inventories.values(), log)));
+  }
+
+  /**
+   * Whether some tile would lack a quorum without the workers that have rows and are short of
+   * space. Loads and repairs go round a single full disk, as they go round a dead worker.
+   */
+  boolean lackSpaceForQuorum(Layout layout) {
+    Set<String> full =
+        Set.copyOf(
+            Maps.filterValues(inventories, disk -> disk.layers().shortOfSpace() && disk.bytes() > 0)
+                .keySet());
+    return layout.replicaSets().stream()
+        .map(ReplicaSet::replicas)
+        .anyMatch(
+            all ->
+                all.stream().filter(worker -> !full.contains(worker)).count()
+                    < Math.min(Cutover.QUORUM, all.size()));
   }
 
   /** The keys at which a worker holds a log's rows. */

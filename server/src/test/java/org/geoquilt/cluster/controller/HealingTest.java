@@ -76,6 +76,7 @@ class HealingTest implements Replicas {
   private final Set<String> throttled = ConcurrentHashMap.newKeySet();
   private volatile CountDownLatch throttledCopiesMayEnd = new CountDownLatch(0);
   private volatile boolean stopped;
+  private final Set<String> full = ConcurrentHashMap.newKeySet();
   private volatile long storedBytes;
   private volatile long freeBytes;
 
@@ -218,6 +219,20 @@ class HealingTest implements Replicas {
     pass(GRACE.multipliedBy(2));
     assertThat(layout().workers()).doesNotContain("a1", "a2");
     assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void testHistoryGivesWayOnlyWhenTwoReplicasAreFull() {
+    storedBytes = 1000;
+    place("a", "b", "c");
+    LogTrimmer trimmer = new LogTrimmer(catalog, fanOut, _ -> {}, nanos::get);
+
+    for (String worker : List.of("a", "b")) {
+      full.add(worker);
+      pass(STEP);
+      trimmer.step();
+      assertThat(trimmer.takeShortage()).isEqualTo(full.size() > 1);
+    }
   }
 
   private void loseAZoneWithFreeBytes(long free) {
@@ -421,7 +436,13 @@ class HealingTest implements Replicas {
 
   @Override
   public Inventory inventory(String worker, long version) {
-    return new Inventory(1, storedBytes, disks.get(worker), Map.of(), LayerReport.NONE, freeBytes);
+    return new Inventory(
+        1,
+        storedBytes,
+        disks.get(worker),
+        Map.of(),
+        new LayerReport(Map.of(), Map.of(), Set.of(), Map.of(), full.contains(worker)),
+        freeBytes);
   }
 
   @Override
