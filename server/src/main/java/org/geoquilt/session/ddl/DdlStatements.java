@@ -25,6 +25,10 @@ import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.dml.RestoredRows;
@@ -286,8 +290,19 @@ public final class DdlStatements {
     // Without rows it is a mere definition, which leaves the label to the load that follows it.
     if (rows > 0) {
       context.noteRowsOf(table);
+    } else if (!schema.isTemporary() && !isAlwaysEmpty(query.plan())) {
+      context.transaction().noteEmptyCopy(new TableName(schema.name(), table.name()));
     }
     return new StatementResult.Done("SELECT " + rows);
+  }
+
+  /** Recognises the idioms for a mere definition, such as LIMIT 0 and WHERE false. */
+  private static boolean isAlwaysEmpty(Plan plan) {
+    return switch (plan) {
+      case Limit limit when limit.count() == 0 -> true;
+      case Filter(_, Expr.Constant condition) when !condition.equals(Expr.TRUE) -> true;
+      default -> plan.inputs().size() == 1 && isAlwaysEmpty(plan.inputs().getFirst());
+    };
   }
 
   private List<TableRule> viewOf(

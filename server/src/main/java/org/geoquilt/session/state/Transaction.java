@@ -329,6 +329,11 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Says that CREATE TABLE AS has found no row for a permanent table. */
+  public void noteEmptyCopy(TableName table) {
+    label.noteEmptyCopy(table);
+  }
+
   public TransactionLocks locks() {
     return locks;
   }
@@ -453,6 +458,7 @@ public final class Transaction implements AutoCloseable {
       if (statements > 1) {
         guards.guardCommit(load);
       }
+      label.settleEmptyCopies(load);
       commit.ofLoad(load, queries, locks);
     }
   }

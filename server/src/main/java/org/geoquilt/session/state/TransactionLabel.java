@@ -2,13 +2,17 @@ package org.geoquilt.session.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -37,6 +41,9 @@ final class TransactionLabel {
 
   /** The names of the tables whose rows the transaction changes, in the order of first use. */
   private final Set<TableName> targets = new LinkedHashSet<>();
+
+  /** The tables that CREATE TABLE AS has left empty only because of the rows that it read. */
+  private final List<TableName> emptyCopies = new ArrayList<>();
 
   /** The label at the first change of rows. It stays, whatever becomes of the setting. */
   private String bound;
@@ -109,6 +116,34 @@ final class TransactionLabel {
     targets.addAll(tables);
   }
 
+  void noteEmptyCopy(TableName table) {
+    emptyCopies.add(table);
+  }
+
+  /**
+   * Decides at the commit whether the empty copies are a load. They are if the transaction drops or
+   * renames a table, since a rebuild must not run twice just because no row stayed.
+   */
+  void settleEmptyCopies(Load load) {
+    if (emptyCopies.isEmpty()) {
+      return;
+    }
+    Namespace before = load.base().namespace();
+    if (load.definitions().namespace().changesSince(before).stream()
+        .anyMatch(change -> freesAName(change, before))) {
+      noteRowsOf(emptyCopies);
+    }
+  }
+
+  private static boolean freesAName(Namespace.Change change, Namespace before) {
+    return change.before() instanceof Table old
+        && old.storesRows()
+        && !before.isTemporary(old)
+        && !(change.after() instanceof Table now
+            && now.schema() == old.schema()
+            && now.name().equals(old.name()));
+  }
+
   /** Whether the transaction is a load, and so commits the label. */
   boolean changesRows() {
     return !targets.isEmpty();
@@ -118,7 +153,9 @@ final class TransactionLabel {
   Runnable savepoint() {
     String boundThen = bound;
     int count = targets.size();
+    int copies = emptyCopies.size();
     return () -> {
+      emptyCopies.subList(copies, emptyCopies.size()).clear();
       bound = boundThen;
       targets.retainAll(Sets.newHashSet(Iterables.limit(targets, count)));
     };
