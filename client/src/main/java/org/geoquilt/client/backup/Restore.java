@@ -78,7 +78,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             selection.from(
                 backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
             directory);
-    RestoredBindings bindings = new RestoredBindings(connection, backup);
+    List<Manifest.Definition> before = Manifest.Definition.readAll(connection);
+    RestoredBindings bindings = new RestoredBindings(before, backup);
+    SavedSchemaRights ofSchemas =
+        SavedSchemaRights.choose(
+            manifest.definitions(), before, selection.equals(RestoreSelection.EVERYTHING));
     boolean mergesSystems = mergesSystems(backup, manifest);
     Set<String> staging = stagingTables(manifest);
     Set<String> omitted = mergesSystems ? Sets.union(staging, Set.of(SavedSystems.TABLE)) : staging;
@@ -108,7 +112,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .filter(each -> !omitted.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
-    said.addAll(defineRights(manifest, relations));
+    said.addAll(defineRights(manifest, relations, ofSchemas.restored()));
+    said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
     SavedLabel.restoreAll(connection, manifest.labels());
@@ -179,7 +184,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
    * Returns remarks. The rights share the transaction of the rows, so no row is ever without its
    * policies. Only the relations that this restore has made get any.
    */
-  private List<String> defineRights(Manifest manifest, List<Manifest.Definition> relations)
+  private List<String> defineRights(
+      Manifest manifest, List<Manifest.Definition> relations, List<Manifest.Definition> ofSchemas)
       throws SQLException {
     Set<String> made =
         relations.stream()
@@ -192,7 +198,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     made.retainAll(present("kind IN ('table', 'view', 'broken view', 'sequence', 'function')"));
     List<Manifest.Definition> rights =
         Stream.concat(
-                ofKind(manifest, "schema rights").stream(),
+                ofSchemas.stream(),
                 manifest.definitions().stream()
                     .filter(each -> each.kind().equals("rights") || each.isPolicy())
                     .filter(each -> made.contains(each.name())))

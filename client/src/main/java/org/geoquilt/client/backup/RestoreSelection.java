@@ -22,7 +22,7 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
   public static final RestoreSelection EVERYTHING =
       new RestoreSelection(Optional.empty(), List.of());
 
-  private static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
+  static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
 
   /** Returns the backup itself, or its named snapshot. */
   Manifest versionIn(Manifest backup) {

@@ -64,11 +64,11 @@ final class RestoredBindings {
   private final Set<String> namesakes;
 
   /** Compares the cluster with all of a backup, before anything of that is restored. */
-  RestoredBindings(Connection connection, Manifest backup) throws SQLException {
+  RestoredBindings(List<Manifest.Definition> cluster, Manifest backup) {
     saved = Inventory.of(backup.definitions());
     savedDependencies = Set.copyOf(backup.dependencies());
     saved.functions().forEach(each -> overloads.put(withoutParameters(each.name()), each.name()));
-    Inventory present = Inventory.of(Manifest.Definition.readAll(connection));
+    Inventory present = Inventory.of(cluster);
     namesakes =
         Set.copyOf(Sets.filter(present.objects.keySet(), name -> !isAsSaved(name, present)));
   }
