@@ -2,7 +2,6 @@ package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -14,13 +13,20 @@ import org.locationtech.jts.geom.Point;
 
 /**
  * Lloyd's k-means from farthest-first seeds, for ST_ClusterKMeans. As in PostGIS, a shape stands
- * for its centroid, and a point's Z counts and its M is its weight. No chance is involved.
+ * for its centroid, and a point's Z counts and its M is its weight. No chance is involved, and the
+ * order of the shapes has no effect.
  */
 public final class KMeans {
   /** The cluster of a shape that is null or empty. */
   public static final int NONE = -1;
 
   private static final int MAX_ITERATIONS = 1000;
+
+  private static final Comparator<Site> BY_PLACE =
+      Comparator.comparingDouble(Site::x)
+          .thenComparingDouble(Site::y)
+          .thenComparingDouble(Site::z)
+          .thenComparingDouble(Site::weight);
 
   private record Site(double x, double y, double z, double weight) {
     double squaredDistance(Site other) {
@@ -44,11 +50,19 @@ public final class KMeans {
 
   /** Returns each shape's cluster, from 0. There are no more clusters than different places. */
   public static int[] of(List<Geometry> shapes, long clusters) {
+    Site[] given =
+        shapes.stream()
+            .map(shape -> shape == null || shape.isEmpty() ? null : siteOf(shape))
+            .toArray(Site[]::new);
+    // The order breaks ties among seeds and rounds the means, and rows arrive in any.
     int[] placed =
-        IntStream.range(0, shapes.size())
-            .filter(at -> shapes.get(at) != null && !shapes.get(at).isEmpty())
+        IntStream.range(0, given.length)
+            .filter(at -> given[at] != null)
+            .boxed()
+            .sorted(Comparator.comparing(at -> given[at], BY_PLACE))
+            .mapToInt(at -> at)
             .toArray();
-    List<Site> sites = Arrays.stream(placed).mapToObj(at -> siteOf(shapes.get(at))).toList();
+    List<Site> sites = Arrays.stream(placed).mapToObj(at -> given[at]).toList();
     int[] assigned = new int[shapes.size()];
     Arrays.fill(assigned, NONE);
     Site[] centres = sites.isEmpty() ? new Site[0] : seeds(sites, clusters);
@@ -85,8 +99,7 @@ public final class KMeans {
     List<Site> seeds = new ArrayList<>();
     double[] gaps = new double[sites.size()];
     Arrays.fill(gaps, Double.POSITIVE_INFINITY);
-    Site next =
-        Collections.min(sites, Comparator.comparingDouble(Site::x).thenComparingDouble(Site::y));
+    Site next = sites.getFirst();
     while (next != null && seeds.size() < count) {
       seeds.add(next);
       next = null;
