@@ -28,6 +28,7 @@ import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.SemiJoinPushdown;
+import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
@@ -64,7 +65,9 @@ public final class Optimizer {
                     TransitiveFilters.apply(
                         DisjunctionFilters.apply(PredicatePushdown.apply(logical)))));
     Plan filtered =
-        new ImpliedConditions(estimates).rewrite(new NearestRows(estimates).rewrite(pushed));
+        new ImpliedConditions(estimates)
+            .rewrite(
+                new NearestRows(estimates).rewrite(new SubqueryZones(estimates).rewrite(pushed)));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(SemiJoinPushdown.apply(filtered));
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     Plan divided =

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -113,11 +112,13 @@ class MixedSridsTest {
   }
 
   @ParameterizedTest
-  @KnownBug(name = "zones-chosen-by-a-subquery", failsWith = "SRID")
   @ValueSource(
       strings = {
         "a.zone = (SELECT max(zone) FROM zoned) AND b.zone = (SELECT max(zone) FROM zoned) AND a.id = 7",
-        "NOT (a.zone IS DISTINCT FROM b.zone) AND a.zone + b.zone > 8000 AND a.id = 7"
+        "NOT (a.zone IS DISTINCT FROM b.zone) AND a.zone + b.zone > 8000 AND a.id = 7",
+        "NOT a.zone <> b.zone AND a.zone + b.zone > 8000 AND a.id = 7",
+        "(a.zone = b.zone OR a.zone IS NULL AND b.zone IS NULL) AND a.zone + b.zone > 8000 AND a.id = 7",
+        "a.zone IN (SELECT max(zone) FROM zoned) AND b.zone > (SELECT min(zone) FROM zoned) AND a.id = 7"
       })
   void zonesMayBeKeptApartInAnyWay(String condition) throws SQLException {
     String join = "SELECT count(*) FROM hidden a JOIN hidden b ON %s AND ST_Intersects(a.g, b.g)";

@@ -3,6 +3,8 @@ package org.geoquilt.optimizer.rule;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
@@ -18,45 +20,61 @@ import org.geoquilt.plan.Project;
  * PredicatePushdown}. Among inner joins alone it stays, since their order is chosen by cost.
  */
 public final class SemiJoinPushdown {
-  private SemiJoinPushdown() {}
+  private static final SemiJoinPushdown PAST_OUTER_JOINS =
+      new SemiJoinPushdown(
+          join -> join.kind() == JoinKind.LEFT || join.kind() == JoinKind.RIGHT,
+          UnaryOperator.identity());
+
+  private final Predicate<Join> worthPassing;
+
+  /** This is applied to the semi-join where it comes to rest. */
+  private final UnaryOperator<Plan> placing;
+
+  SemiJoinPushdown(Predicate<Join> worthPassing, UnaryOperator<Plan> placing) {
+    this.placing = placing;
+    this.worthPassing = worthPassing;
+  }
 
   public static Plan apply(Plan plan) {
     Plan rewritten = plan.mapInputs(SemiJoinPushdown::apply);
-    return rewritten instanceof Join semi
-            && !semi.kind().outputsRight()
-            && Determinism.canMerge(semi)
-            && Determinism.isDeterministic(semi.right())
-        ? belowOuterJoin(semi).orElse(semi)
+    return rewritten instanceof Join semi && !semi.kind().outputsRight()
+        ? PAST_OUTER_JOINS.moved(semi).orElse(semi)
         : rewritten;
   }
 
-  /** Returns nothing unless the semi-join gets past an outer join. */
-  private static Optional<Plan> belowOuterJoin(Join semi) {
+  /** Returns nothing unless the semi-join gets past a join that is worth passing. */
+  Optional<Plan> moved(Join semi) {
+    return Determinism.canMerge(semi) && Determinism.isDeterministic(semi.right())
+        ? below(semi)
+        : Optional.empty();
+  }
+
+  private Optional<Plan> below(Join semi) {
     if (!Determinism.canMerge(semi.left())) {
       return Optional.empty();
     }
     return switch (semi.left()) {
       case Filter filter ->
-          belowOuterJoin(onto(filter.input(), PlanBuilder.columns(filter), semi))
+          below(onto(filter.input(), PlanBuilder.columns(filter), semi))
               .map(input -> filter.mapInputs(_ -> input));
       case Project project ->
-          belowOuterJoin(onto(project.input(), project.expressions(), semi))
+          below(onto(project.input(), project.expressions(), semi))
               .map(input -> project.mapInputs(_ -> input));
       case Join join -> intoLeft(join, semi).or(() -> intoRight(join, semi));
       default -> Optional.empty();
     };
   }
 
-  private static Optional<Plan> intoLeft(Join join, Join semi) {
+  private Optional<Plan> intoLeft(Join join, Join semi) {
     return join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL
         ? Optional.empty()
-        : into(join.left(), 0, join.kind() == JoinKind.LEFT, semi)
+        : into(join.left(), 0, join, semi)
             .map(left -> new Join(join.kind(), left, join.right(), join.condition()));
   }
 
-  private static Optional<Plan> intoRight(Join join, Join semi) {
+  private Optional<Plan> intoRight(Join join, Join semi) {
     return join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.INNER
-        ? into(join.right(), PlanBuilder.width(join.left()), join.kind() == JoinKind.RIGHT, semi)
+        ? into(join.right(), PlanBuilder.width(join.left()), join, semi)
             .map(right -> new Join(join.kind(), join.left(), right, join.condition()))
         : Optional.empty();
   }
@@ -64,7 +82,7 @@ public final class SemiJoinPushdown {
   /**
    * Filters one side of a join, whose columns begin at an offset, if the condition reads no other.
    */
-  private static Optional<Plan> into(Plan side, int offset, boolean isOuter, Join semi) {
+  private Optional<Plan> into(Plan side, int offset, Join passed, Join semi) {
     int width = PlanBuilder.width(side);
     int joined = PlanBuilder.width(semi.left());
     BitSet readable = PlanBuilder.range(offset, offset + width);
@@ -76,7 +94,8 @@ public final class SemiJoinPushdown {
         semi.condition()
             .renumber(column -> column < joined ? column - offset : column - joined + width);
     Join moved = new Join(semi.kind(), side, semi.right(), condition);
-    return belowOuterJoin(moved).or(() -> isOuter ? Optional.of(moved) : Optional.empty());
+    return below(moved)
+        .or(() -> worthPassing.test(passed) ? Optional.of(placing.apply(moved)) : Optional.empty());
   }
 
   /**

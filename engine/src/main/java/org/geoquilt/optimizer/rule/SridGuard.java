@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.rule;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,7 +35,7 @@ final class SridGuard {
     left.set(0, width);
     right.set(width, width + join.right().types().size());
     for (Expr condition : join.condition().conjuncts()) {
-      if (condition instanceof Expr.Call call
+      if (asEquality(condition) instanceof Expr.Call call
           && isEquality(call)
           && bySide(call.arguments()) != null) {
         equalities.add(new Expr.Call(call.function(), bySide(call.arguments()), call.type()));
@@ -44,6 +45,33 @@ final class SridGuard {
 
   static boolean isEquality(Expr.Call call) {
     return call.function().equals("=") || call.function().equals("is_not_distinct_from");
+  }
+
+  /** Returns the equality that a condition spells with NOT or OR, or else the condition itself. */
+  static Expr asEquality(Expr condition) {
+    if (!(condition instanceof Expr.Call(String function, List<Expr> terms, _))) {
+      return condition;
+    }
+    for (Expr.Call term : Iterables.filter(terms, Expr.Call.class)) {
+      List<Expr> operands = term.arguments();
+      if (function.equals("not") && term.function().equals("not")) {
+        return asEquality(operands.getFirst());
+      }
+      if (function.equals("not") && term.function().equals("<>")) {
+        return Expressions.call("=", operands);
+      }
+      if (function.equals("or")
+          && term.function().equals("=")
+          && terms.size() == 2
+          && (terms.contains(areNull(operands)) || terms.contains(areNull(operands.reversed())))) {
+        return Expressions.call("is_not_distinct_from", operands);
+      }
+    }
+    return condition;
+  }
+
+  private static Expr areNull(List<Expr> values) {
+    return Expr.and(values.stream().map(value -> Expressions.call("is_null", value)).toList());
   }
 
   /** Whether there is one for these shapes, and an equality that narrows it. */

@@ -51,7 +51,7 @@ record TransitiveZones(CardinalityEstimator estimates) {
     Map<Expr, Expr> partners = new HashMap<>();
     List<Expr> implied = new ArrayList<>();
     for (Expr term : on.conjuncts()) {
-      if (term instanceof Expr.Call call
+      if (SridGuard.asEquality(term) instanceof Expr.Call call
           && SridGuard.isEquality(call)
           && Determinism.canMove(call)) {
         for (List<Expr> order : List.of(call.arguments(), call.arguments().reversed())) {
