@@ -10,6 +10,7 @@ import com.google.common.collect.TreeRangeSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ public final class CrsTables {
 
   private static final Pattern SHIFTED = Pattern.compile("\\+(datum|towgs84|nadgrids)=");
   private static final String END = " +no_defs";
+  private static final Pattern TITLE = Pattern.compile(" \\+title=[A-Z]+:(\\d{1,9})$");
 
   /** Lines are kept whole, since few of them are ever used. */
   private static final Supplier<Map<Integer, String>> SYSTEMS =
@@ -53,9 +55,32 @@ public final class CrsTables {
             text -> {
               int srid = Integer.parseInt(text.getFirst());
               List<String> row = system(srid);
-              return new Listing(srid, row.get(1), text.getLast(), withShift(row));
+              return new Listing(srid, row.get(1), text.getLast(), listedText(row));
             })
         .toList();
+  }
+
+  /**
+   * A PROJ string has room for one shift, while a transformation chooses one for each place. So the
+   * string of a system that needs a shift also names it, in a title, which other programs pass
+   * over.
+   */
+  private static String listedText(List<String> row) {
+    return row.size() == 3 || UNSHIFTED.matcher(row.get(2)).find()
+        ? withShift(row)
+        : withShift(row) + " +title=" + row.get(1) + ":" + row.getFirst();
+  }
+
+  /**
+   * Returns the SRID that a listed string names in its title, unless the string has been edited.
+   */
+  static Optional<Integer> sridListedAs(String text) {
+    return TITLE
+        .matcher(text)
+        .results()
+        .findFirst()
+        .map(title -> Integer.valueOf(title.group(1)))
+        .filter(srid -> isBuiltIn(srid) && listedText(system(srid)).equals(text));
   }
 
   /**

@@ -72,6 +72,12 @@ public final class ReferenceSystem {
     if (code.matches()) {
       return of(Integer.parseInt(code.group(1)));
     }
+    return CrsTables.sridListedAs(definition.strip())
+        .map(ReferenceSystem::of)
+        .orElseGet(() -> ofProjString(definition));
+  }
+
+  private static ReferenceSystem ofProjString(String definition) {
     ProjParameters parameters = new ProjParameters(definition);
     if (!parameters.has("proj")) {
       parameters.refuseUnread();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,33 @@ class TransformationTest {
     double[] point = {longitude, latitude, 0};
     Transformation.between(4326, listed.projText()).apply(point);
     assertThat(point).containsExactly(moved(4326, srid, longitude, latitude), within(0.01));
+  }
+
+  @Test
+  void testEveryListedTextTransformsAsItsSridDoes() {
+    List<Integer> apart = new ArrayList<>();
+    int compared = 0;
+    for (CrsTables.Listing listed : CrsTables.listings()) {
+      try {
+        AreaOfUse area = ReferenceSystem.of(listed.srid()).area();
+        double[] point = {
+          Math.IEEEremainder(area.west() + area.width() / 2, 360),
+          (area.south() + area.north()) / 2,
+          0
+        };
+        double[] expected = moved(4326, listed.srid(), point[0], point[1]);
+        Transformation.between(CrsTables.projText(4326), listed.projText()).apply(point);
+        compared++;
+        double tolerance = listed.projText().contains("longlat") ? 1e-5 : 0.01;
+        if (Math.hypot(point[0] - expected[0], point[1] - expected[1]) > tolerance) {
+          apart.add(listed.srid());
+        }
+      } catch (SqlException refused) {
+        assertThat(refused.blamesStatement()).isTrue();
+      }
+    }
+    assertThat(apart).as("%d of %d", apart.size(), compared).isEmpty();
+    assertThat(compared).isGreaterThan(7500);
   }
 
   /** Replicas must agree, whatever their processors. */

@@ -52,7 +52,7 @@ public final class ProjParameters {
           "link", 0.201168);
 
   private final Map<String, String> values = new LinkedHashMap<>();
-  private final Set<String> read = new HashSet<>(Set.of("no_defs", "wktext", "type"));
+  private final Set<String> read = new HashSet<>(Set.of("no_defs", "wktext", "type", "title"));
 
   public ProjParameters(String text) {
     for (String word : Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().split(text)) {
