@@ -70,6 +70,21 @@ class VectorTilesAgainstPostgisTest {
     assertThat(Answer.of(ours, "SELECT " + selection)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0 0,0 99,1 101,100 100,100 0,0 0",
+        "-7 130,-19 141,113 29,-7 130",
+        "99 105,96 97,102 118,99 105",
+        "39 51,35 116,145 76,39 51",
+        "8 1,8 8,-4 4,5 -1,8 1"
+      })
+  void testClippedCornersAndSliversHaveTheSameVertices(String ring) {
+    testAnswerIsTheSame(
+        "ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((%s))', ST_MakeEnvelope(0, 0, 100, 100), 100, 0)))"
+            .formatted(ring));
+  }
+
   /** The rings cross themselves and the frame. Rounding moves an edge by less than a unit. */
   @Test
   void testClippedPolygonsAreValidAndCoverTheSameArea() {

@@ -35,9 +35,6 @@ import org.locationtech.jts.operation.polygonize.Polygonizer;
 public final class TileGeometry {
   private static final PrecisionModel WHOLE_UNITS = new PrecisionModel(1);
 
-  /** Rings are first cut this far outside the frame, where the seams of that cut do not show. */
-  private static final int ROUGH_MARGIN = 8;
-
   private TileGeometry() {}
 
   /**
@@ -111,30 +108,36 @@ public final class TileGeometry {
             factory,
             polygons.stream()
                 .map(Dimensions.XY::force)
-                .map(polygon -> isInside(polygon, frame) ? polygon : clipRoughly(polygon, frame))
+                .map(polygon -> isInside(polygon, frame) ? polygon : clip(polygon, frame))
                 .filter(Objects::nonNull)
                 .toList());
     boolean isValid = area.isValid();
-    if (!isValid || !isInside(area, frame)) {
-      Geometry window =
-          Geometries.rectangle(frame == null ? Box.of(area).widen(1, 1) : frame, area.getSRID());
+    if (!isValid || !polygons.stream().allMatch(polygon -> isInside(polygon, frame))) {
       area =
           OverlayNG.overlay(
-              isValid ? area : evenOddInterior(area), window, OverlayNG.INTERSECTION, WHOLE_UNITS);
+              isValid ? area : evenOddInterior(area),
+              factory.createPolygon(),
+              OverlayNG.UNION,
+              WHOLE_UNITS);
     }
     return Geodesy.simpleParts(area).stream()
         .filter(Polygon.class::isInstance)
+        .flatMap(TileGeometry::snap)
         .map(polygon -> oriented((Polygon) polygon))
         .toList();
   }
 
-  /** Cuts each ring by itself, so that the costly steps see only the part of a giant that shows. */
-  private static Geometry clipRoughly(Geometry polygon, Box frame) {
-    Box wider = frame.widen(ROUGH_MARGIN, ROUGH_MARGIN);
+  /** Cuts each ring by itself. As in PostGIS, the new corners are truncated to whole units. */
+  private static Geometry clip(Geometry polygon, Box frame) {
     RingClipper clipper =
-        new RingClipper(new Envelope(wider.minX(), wider.maxX(), wider.minY(), wider.maxY()));
+        new RingClipper(new Envelope(frame.minX(), frame.maxX(), frame.minY(), frame.maxY()));
     return Thinning.thin(
-        polygon, false, (ring, _) -> List.of(clipper.clip(ring.toArray(Coordinate[]::new))));
+        polygon,
+        false,
+        (ring, _) ->
+            Stream.of(clipper.clip(ring.toArray(Coordinate[]::new)))
+                .map(corner -> new Coordinate(corner.x - corner.x % 1, corner.y - corner.y % 1))
+                .toList());
   }
 
   /**
