@@ -192,10 +192,11 @@ public final class GeometryProcessing {
     return like.getFactory().createPoint();
   }
 
+  /** A negative scale makes JTS divide by the grid, as GEOS does, and so round halves alike. */
   private static Geometry reducePrecision(Geometry shape, double grid) {
     return grid == 0
         ? shape.copy()
-        : GeometryPrecisionReducer.reduce(shape, new PrecisionModel(1 / grid));
+        : GeometryPrecisionReducer.reduce(shape, new PrecisionModel(-Math.abs(grid)));
   }
 
   /** What lies inside the box. As in PostGIS, a piece that lies wholly on its rim does not. */

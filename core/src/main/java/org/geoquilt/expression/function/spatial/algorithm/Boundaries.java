@@ -10,6 +10,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -52,10 +53,9 @@ public final class Boundaries {
   private static Geometry ends(Geometry like, List<Geometry> lines) {
     Map<List<Double>, Point> odd = new LinkedHashMap<>();
     for (Geometry line : lines) {
-      Coordinate[] path = line.getCoordinates();
-      for (Coordinate end : List.of(path[0], path[path.length - 1])) {
+      for (Coordinate end : endsOf((LineString) line)) {
         odd.compute(
-            Vertices.ordinates(end),
+            List.of(end.x, end.y, end.getZ(), end.getM()),
             (_, seen) -> seen == null ? ShapeBuilders.pointAt(end, like) : null);
       }
     }
@@ -85,14 +85,21 @@ public final class Boundaries {
         : GeometryType.GEOMETRYCOLLECTION.collect(factory, kinds);
   }
 
-  /** A line with Z must also end at the height where it began. */
+  private static List<Coordinate> endsOf(LineString line) {
+    CoordinateSequence path = line.getCoordinateSequence();
+    return List.of(
+        Geometries.vertexAsGiven(path, 0), Geometries.vertexAsGiven(path, path.size() - 1));
+  }
+
+  /** A line with Z must also end at the height where it began. As in PostGIS, -0 is not 0 here. */
   public static boolean isClosed(Geometry shape) {
     return !shape.isEmpty()
         && switch (shape) {
           case GeometryCollection _ ->
               Geometries.parts(shape).stream().allMatch(Boundaries::isClosed);
           case LineString line ->
-              line.getCoordinateN(0).equals3D(line.getCoordinateN(line.getNumPoints() - 1));
+              endsOf(line).stream().map(end -> List.of(end.x, end.y, end.getZ())).distinct().count()
+                  == 1;
           case Polygon polygon ->
               Geometries.rings(polygon).stream()
                   .map(shape.getFactory()::createLineString)
