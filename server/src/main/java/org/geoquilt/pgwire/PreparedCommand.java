@@ -111,6 +111,9 @@ final class PreparedCommand {
             session.interruptibly(() -> Command.parse("SELECT " + casts)).getFirst());
     try (BatchSource rows = ((StatementResult.Rows) result).source()) {
       Batch row = session.interruptibly(rows::next);
+      if (row == null || row.size() != 1) {
+        throw SqlException.unsupported("a set-returning function in an argument of EXECUTE");
+      }
       return IntStream.range(0, types.size())
           .mapToObj(i -> new Expr.Constant(row.column(i).get(0), types.get(i)))
           .toList();

@@ -24,9 +24,11 @@ import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.parser.WithItem;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.ColumnModifiers;
+import org.geoquilt.sql.tree.TableName;
 
 /**
  * Iteration with a working table, for WITH RECURSIVE at the start of a statement. Each step is a
@@ -162,6 +164,15 @@ final class RecursiveQuery {
     }
     Tokens step = new Tokens(body.subList(union + 1, body.size()));
     Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
+    // A step sees only the rows of the one before, so two readings of them would miss pairs.
+    if (new TableReferences(step.rest())
+            .all().stream().filter(each -> each.name().equals(new TableName(null, name))).count()
+        > 1) {
+      throw new SqlException(
+          SqlState.INVALID_RECURSION,
+          "recursive reference to query \"" + name + "\" must not appear more than once");
+    }
+
     // The step is planned by itself, where such a name would mean a table.
     if (!Collections.disjoint(WithItem.definedBy(body), WithItem.readBy(step.rest()))) {
       throw SqlException.unsupported(
