@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rare forms of SQL, with the answers that PostgreSQL gives. */
@@ -65,6 +66,56 @@ class SmallDifferencesTest {
             sql.run(
                 "SELECT DISTINCT count(*) FROM plots a JOIN plots b ON random() < 0.5 GROUP BY a.id"))
         .hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          42P19 | WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT a.n + b.n FROM r a, r b WHERE a.n < 4) TABLE r
+          42P20 | SELECT count(*) OVER w FROM plots WINDOW w AS (ORDER BY id), w AS ()
+          42P20 | SELECT count(*) OVER (w ORDER BY share) FROM plots WINDOW w AS (ORDER BY id)
+          42P20 | SELECT count(*) OVER (w PARTITION BY share) FROM plots WINDOW w AS (PARTITION BY id)
+          42601 | SELECT percentile_disc(0.1 ORDER BY id DESC) WITHIN GROUP (ORDER BY id) FROM plots
+          """)
+  void testStatementWithoutOneMeaningIsRefused(String state, String statement) {
+    assertThat(sql.failure(statement)).isEqualTo(state);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void testArgumentOfExecuteIsNoSet(int rows) throws SQLException {
+    sql.run("PREPARE echo(int) AS SELECT $1");
+    assertThat(sql.failure("EXECUTE echo(generate_series(1, " + rows + "))")).isEqualTo("0A000");
+  }
+
+  @Test
+  void testUntypedDivisorHasTheTypeOfItsDividend() throws SQLException {
+    assertThat(sql.run("SELECT mod(7, '2'), pg_typeof(mod('7', 2::int8))"))
+        .containsExactly("1|bigint");
+  }
+
+  @Test
+  void testCheckMayNameItsTable() throws SQLException {
+    sql.run(
+        "CREATE TABLE checked (a int CHECK (checked.a > 0)); ALTER TABLE checked RENAME TO renamed");
+    assertThat(sql.failure("INSERT INTO renamed VALUES (0)")).isEqualTo("23514");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ST_AsText(ST_ReducePrecision('POINT(0.15 0.35)', 0.1), 9)                      | POINT(0.1 0.3)
+          ST_IsClosed('LINESTRING(0 0,1 0,1 1,-0 0)'::geometry)                          | f
+          ST_NPoints(ST_Boundary('LINESTRING(0 0,1 0,1 1,-0 0)'))                        | 2
+          """)
+  void testHalvesAndNegativeZeros(String value, String expected) throws SQLException {
+    assertThat(sql.run("SELECT " + value)).containsExactly(expected);
   }
 
   @Test

@@ -364,7 +364,10 @@ public final class TableBuilder implements TableDefinitionEditor {
             .filter(each -> constraint == null && ColumnReferences.reads(condition, each))
             .toList();
     String usual = read.size() == 1 ? read.getFirst() + "_check" : "check";
-    state(new TableRule.Check(rules.freeName(name, constraint, usual), condition));
+    state(
+        new TableRule.Check(
+            rules.freeName(name, constraint, usual),
+            ColumnReferences.unqualified(condition, name)));
     rewrites = true;
   }
 

@@ -39,8 +39,9 @@ public final class ArithmeticOperators extends Evaluator {
     for (Type left : INTEGERS) {
       for (Type right : INTEGERS) {
         Type wider = INTEGERS.indexOf(left) < INTEGERS.indexOf(right) ? right : left;
-        registry.define("+ - * / % mod", left, right).compiles(wider, ArithmeticOperators::new);
+        registry.define("+ - * / %", left, right).compiles(wider, ArithmeticOperators::new);
       }
+      registry.define("mod", left, left).compiles(left, ArithmeticOperators::new);
     }
     registry.define("+ - * /", REAL, REAL).compiles(REAL, ArithmeticOperators::new);
     registry.define("+ - * /", REAL, DOUBLE).compiles(DOUBLE, ArithmeticOperators::new);
