@@ -77,6 +77,21 @@ class RepeatedGiantsTest {
   }
 
   @Test
+  void testGiantsChosenByALimitAreNotExchangedWithEachOfTheirPoints() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE reserves AS SELECT ST_Buffer(ST_Point(2 + i % 3 * 3, 2.5 + i / 3 * 5), 1.5 + i / 10.0, 500) AS g FROM generate_series(0, 5) i;
+        CREATE TABLE sightings AS SELECT i % 293 AS day, ST_Point(i % 200 / 20.0, i / 200 / 20.0) AS g FROM generate_series(0, 39999) i;
+        CREATE TABLE burns AS SELECT i AS day, ST_Expand(ST_Point(i % 16 * 0.6, i / 16 * 0.6), 0.1) AS g FROM generate_series(0, 255) i
+        """);
+    String query =
+        "SELECT count(*) FROM (SELECT g FROM reserves ORDER BY ST_Area(g) DESC LIMIT 3) r JOIN sightings s ON ST_DWithin(r.g, s.g, 0.01) JOIN burns b ON ST_Intersects(r.g, b.g) AND b.day = s.day";
+    assertThat(String.join("\n", analyst.run("EXPLAIN " + query)))
+        .doesNotContainPattern("Spatial exchange.*\\s+-> Inner spatial join on st_dwithin");
+    assertThat(exchanged(query, "1508")).isLessThan(20 << 20);
+  }
+
+  @Test
   void inTheRowsOfASort() throws SQLException {
     String query =
         "SELECT sum(ST_NumGeometries(g) * k) FROM (SELECT p.g, ntile(1) OVER (ORDER BY ST_X(d.g)) k FROM dust d JOIN parks p ON ST_Intersects(p.g, d.g)) ranked";

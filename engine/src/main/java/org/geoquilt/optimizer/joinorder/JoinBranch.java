@@ -32,10 +32,14 @@ final class JoinBranch {
   private final List<Integer> layout = new ArrayList<>();
   private Plan plan;
 
+  /** It is taken to have as many rows as the largest of the relations that it has joined. */
+  double rows;
+
   JoinBranch(BaseRelation anchor, int depth) {
     this.anchor = anchor;
     this.depth = depth;
     plan = anchor.plan();
+    rows = anchor.rows();
     anchor.ids().stream().forEach(layout::add);
   }
 

@@ -155,9 +155,10 @@ final class JoinTree {
       cost += NetworkCost.ofSearch(branch.anchor, condition, relation);
     } else {
       side = far.asBroadcastSide(condition, graph.columns(payload));
-      cost += NetworkCost.ofBroadcast(relation.rows());
+      cost += NetworkCost.ofBroadcast(far.rows);
     }
     branch.spatialJoin(JoinKind.INNER, condition, side, payload, residual);
+    branch.rows = Math.max(branch.rows, far.rows);
   }
 
   private void follow(JoinBranch branch, SpatialCondition condition, Attachment attachment) {
@@ -240,7 +241,9 @@ final class JoinTree {
     Optional<SpatialCondition> spatial = between(on, trunk.ids(), far.ids()).findFirst();
     boolean connected =
         JoinCondition.among(on).anyMatch(join -> join.leads(trunk.ids(), far.ids()));
-    cost += NetworkCost.ofBroadcast(far.anchor.rows()) * (connected ? 1 : trunk.anchor.rows());
+    // A spatial exchange sends and indexes a shape once for each of the branch's rows that has it.
+    double sent = spatial.isPresent() ? far.rows : far.anchor.rows();
+    cost += NetworkCost.ofBroadcast(sent) * (connected ? 1 : trunk.anchor.rows());
     if (spatial.isPresent()) {
       List<Expr> residual =
           on.stream().filter(other -> !other.equals(spatial.get().condition())).toList();
