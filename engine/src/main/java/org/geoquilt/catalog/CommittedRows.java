@@ -35,7 +35,7 @@ public record CommittedRows(ChangeLog log, long count, long everAdded, GeometryS
         : new CommittedRows(
             log.with(version, List.of(), List.of(other.log)),
             count + other.count,
-            everAdded + other.count,
+            everAdded + other.everAdded,
             geometry.merge(other.geometry));
   }
 

@@ -28,7 +28,7 @@ class ReadsOfEditorsTest {
           """
           SELECT count(*) FROM pg_stats WHERE schemaname='public' AND tablename='t' AND attname='g' @ 0
           SELECT domain_name, domain_schema FROM information_schema.columns WHERE table_name='t' AND column_name='n' @ |
-          SELECT ST_EstimatedExtent('public', 't', 'g') IS NULL @ t
+          SELECT ST_EstimatedExtent('public', 't', 'g') @ BOX(1 2,1 2)
           SELECT make_time(n, 3, 4.5), make_time(24, 0, 0), make_time(1, 59, 60) FROM t @ 02:03:04.5|24:00:00|02:00:00
           DECLARE c CURSOR FOR SELECT n FROM t; MOVE 500 IN c; FETCH ABSOLUTE 1 IN c @ 2
           DECLARE c CURSOR WITH HOLD FOR SELECT n FROM t; MOVE 2000 IN c; MOVE ABSOLUTE 0 IN c; FETCH 1 c @ 2

@@ -103,8 +103,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "postgis_typmod_dims" -> ofModifier(Type.INTEGER, shape -> shape.dimensions().count());
       case "postgis_typmod_srid" -> ofModifier(Type.INTEGER, TypeModifiers.Shape::srid);
       case "postgis_typmod_type" -> ofModifier(Type.TEXT, CatalogType::title);
-      // As for a table without statistics. Clients then ask for the exact extent.
-      case "st_estimatedextent" -> new Constant(null, Type.BOX2D);
+
+      case EstimatedExtents.FUNCTION -> new EstimatedExtents(database).call(arguments);
       case "find_srid" -> findSrid();
       default -> new PrivilegeFunctions(database, arguments).call(function);
     };
@@ -271,7 +271,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
   }
 
   /** Each row holds values of the first arguments, then the answer for them. Otherwise NULL. */
-  private Expr lookUp(Type result, int keys, Stream<Object[]> rows) {
+  Expr lookUp(Type result, int keys, Stream<Object[]> rows) {
     List<Expr> branches = new ArrayList<>();
     for (Object[] row : rows.toList()) {
       List<Expr> matches = new ArrayList<>();

@@ -23,6 +23,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
@@ -117,6 +118,19 @@ public final class SystemCatalog {
   /** Returns that of the statement's role. */
   Authority authority() {
     return authority.get();
+  }
+
+  /** Whether the statement reads the present, and today's rights let it read all of the table. */
+  boolean isReadableNow(Table table) {
+    try {
+      return names.environment().past().isEmpty()
+          && names.environment().rights().canReadAll(table, namespace());
+    } catch (SqlException droppedSince) {
+      if (!droppedSince.blamesStatement()) {
+        throw droppedSince;
+      }
+      return false;
+    }
   }
 
   RoleGraph roles() {

@@ -1,0 +1,64 @@
+package org.geoquilt.session.system;
+
+import java.util.List;
+import org.geoquilt.catalog.Authority;
+import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.OverloadResolver;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.metadata.Oids;
+
+/**
+ * {@code ST_EstimatedExtent}, from the box that the catalog keeps of each table's tiled column. As
+ * in PostGIS, a column without such a statistic gives NULL, and clients then compute the extent.
+ */
+record EstimatedExtents(SystemCatalog database) {
+  static final String FUNCTION = "st_estimatedextent";
+
+  /** The arguments are a table and a column, after a schema if there are more than two. */
+  Expr call(List<Expr> arguments) {
+    if (arguments.size() < 2 || arguments.size() > 4) {
+      throw OverloadResolver.undefined(FUNCTION, arguments.stream().map(Expr::type).toList());
+    }
+    int column = Math.min(arguments.size() - 1, 2);
+    Expr name = Expressions.call("quote_ident", arguments.getFirst());
+    if (column == 2) {
+      name = Expressions.call("||", name, new Expr.Constant(".", Type.TEXT));
+      name = Expressions.call("||", name, Expressions.call("quote_ident", arguments.get(1)));
+    }
+    List<Expr> keys = List.of(new OidAliases(database).regclass(name), arguments.get(column));
+    return new CatalogFunctions(database, keys)
+        .lookUp(
+            Type.BOX2D,
+            keys.size(),
+            database.namespace().tables().stream()
+                .filter(this::mayShow)
+                .map(EstimatedExtents::row));
+  }
+
+  /** The box also holds the rows that were deleted or moved, of which only the owner may learn. */
+  private boolean mayShow(Table table) {
+    Authority reader = database.authority();
+    return Column.tiledAmong(table.columns()) >= 0
+        && table.rows() > 0
+        && !table.geometry().extent().isEmpty()
+        && reader.canReadAll(table, database.namespace().schemaOf(table))
+        && database.isReadableNow(table)
+        && !table.protection().has(Protection.Option.AUDIT_READS)
+        && (reader.owns(table) || hasOnlyLiveRows(table));
+  }
+
+  private static boolean hasOnlyLiveRows(Table table) {
+    return table.deletions() == 0
+        && table.committed().everAdded() == table.committed().count()
+        && table.geometry().points() + table.geometry().shapes() <= table.rows();
+  }
+
+  private static Object[] row(Table table) {
+    String column = table.columns().get(Column.tiledAmong(table.columns())).name();
+    return SystemView.row(Oids.shown(table.oid()), column, table.geometry().extent());
+  }
+}
