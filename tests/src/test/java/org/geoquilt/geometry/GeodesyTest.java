@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicData;
 import net.sf.geographiclib.GeodesicLine;
+import org.geoquilt.KnownBug;
 import org.geoquilt.peers.Postgis;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,14 @@ class GeodesyTest {
   @Test
   void theDistanceToANearbyEdgeIsWithinACentimetreOfTheEllipsoidsOwn() {
     for (Nearby pair : nearby(1000, 400)) {
+      assertThat(pair.distance()).isCloseTo(bySearch(Geodesic.WGS84, pair), within(0.01));
+    }
+  }
+
+  @Test
+  @KnownBug(name = "long-geography-edges-are-inexact", failsWith = "to be close to")
+  void testDistanceToALongEdgeIsWithinACentimetreOfTheEllipsoidsOwn() {
+    for (Nearby pair : nearby(1_000_000, 500)) {
       assertThat(pair.distance()).isCloseTo(bySearch(Geodesic.WGS84, pair), within(0.01));
     }
   }
