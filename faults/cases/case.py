@@ -87,7 +87,9 @@ class Cluster(Server):
     def start(self, nodes: list[str], *options: str) -> None:
         """Starts some nodes at the same time, and waits until each serves or has given up."""
         with ThreadPoolExecutor(len(nodes) + 1) as threads:
-            list(threads.map(lambda node: self.up("--only", node, *options, check=False), nodes))
+            starts = [threads.submit(self.up, "--only", node, *options, check=False) for node in nodes]
+        for each in starts:
+            each.result()
 
     def geoquilt(self, *arguments: object, **options: Any) -> Any:
         return self.run(self.launcher, *arguments, **options)

@@ -4,6 +4,8 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -149,6 +151,27 @@ public final class CrsIdentifier {
         && TableFiles.read("esri").stream()
             .filter(row -> row.getFirst().equals(Integer.toString(srid)))
             .allMatch(row -> given.contradicts(Definition.parse(row.getLast())));
+  }
+
+  /**
+   * Whether the definition of an SRID lacks one of some parameters' values. It may leave out a 0 or
+   * a 1, and may measure an angle in the other direction.
+   */
+  public static boolean lacksAnyOf(int srid, double[] parameters) {
+    if (parameters.length == 0 || !LISTED.get().getOrDefault(srid, "").startsWith("PROJCS[")) {
+      return false;
+    }
+    double[] listed =
+        Doubles.concat(
+            Definition.parse(LISTED.get().get(srid)).terms.values().toArray(double[][]::new));
+    return Arrays.stream(parameters)
+        .map(Math::abs)
+        .filter(value -> value != 0 && value != 1)
+        .anyMatch(
+            value ->
+                Arrays.stream(listed)
+                    .noneMatch(
+                        each -> Math.abs(Math.abs(each) - value) <= TOLERANCE_BESIDE_CODE * value));
   }
 
   /** Returns the SRID itself, unless it is that of a system together with a vertical datum. */

@@ -304,4 +304,11 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, feature.replace("%s", point), "\"time\"->>'date'"))
         .containsExactly("2026-05-01");
   }
+
+  @Test
+  void testEditedProjJsonIsNotPlacedByItsOldCode() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "edited-system.parquet").toURI());
+    assertRefused(null, workspace.request("t", file), "differs from", "--from-srid");
+    assertThat(loaded(null, from(32633), PLACE, file)).containsExactly("POINT(15 45.153)");
+  }
 }

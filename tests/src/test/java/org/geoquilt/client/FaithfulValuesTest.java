@@ -222,4 +222,10 @@ class FaithfulValuesTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, "id, length(k), n + 1", workspace.directory().resolve("in")))
         .containsExactly("1|0|", "2||3", "3|1|4");
   }
+
+  @Test
+  void testDurationsKeepTheirUnits() throws Exception {
+    assertThat(loaded(null, NO_HINTS, "s::text, ms::text, ns::text", resource("durations.parquet")))
+        .containsExactly("00:01:30|-00:01:30.5|00:01:30", "||");
+  }
 }

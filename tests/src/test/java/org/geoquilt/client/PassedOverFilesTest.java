@@ -158,6 +158,13 @@ class PassedOverFilesTest {
         .containsExactly("birds.csv.gz", "birds.csv");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void testFolderIsNotTakenForAMarkerOfItsName(Container container) throws IOException {
+    add("_metadata/b.csv", "a.csv", "__MACOSX/c.csv");
+    assertThat(contents(container)).containsExactly("_metadata/b.csv", "a.csv");
+  }
+
   @Test
   void testWorkFilesAndDocumentsAreNamedAndLeftOut() throws IOException {
     add(

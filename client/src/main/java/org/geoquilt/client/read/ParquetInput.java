@@ -1,12 +1,13 @@
 package org.geoquilt.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
+import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.GeometryType;
@@ -32,7 +34,7 @@ final class ParquetInput {
   private final InputFile input;
   private final InputOptions hints;
   private final JsonNode geo;
-  private final Map<String, JsonNode> geoArrow;
+  private final ArrowSchema arrow;
   private final List<org.apache.parquet.schema.Type> fields;
 
   /** Those of the fields, and then that of a named range index. */
@@ -52,8 +54,8 @@ final class ParquetInput {
     this.file = file;
     this.input = input;
     hints = input.hints();
-    Optional<String> arrow = file.metadata("ARROW:schema");
-    geoArrow = arrow.isEmpty() ? Map.of() : GeoArrowMetadata.columnsOf(arrow.get());
+    Optional<String> encoded = file.metadata("ARROW:schema");
+    arrow = encoded.isEmpty() ? ArrowSchema.NONE : ArrowSchema.parse(encoded.get());
     geo = ParquetValues.JSON.readTree(file.metadata("geo").orElse("{}"));
     String boxes = description(primaryName()).at("/covering/bbox/xmin/0").asText(null);
     fields =
@@ -140,6 +142,9 @@ final class ParquetInput {
     List<String> values = new ArrayList<>(names.size());
     for (String name : names.subList(0, fields.size())) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
+      if (value instanceof Long count && arrow.durations().containsKey(name)) {
+        value = BigDecimal.valueOf(count, arrow.durations().get(name)).toPlainString() + " seconds";
+      }
       GeometryType kind = nativeKinds.get(values.size());
       values.add(
           kind == null || value == null
@@ -161,7 +166,7 @@ final class ParquetInput {
   private JsonNode description(String column) {
     String name = Objects.toString(column, "");
     JsonNode described = geo.path("columns").path(name);
-    return described.isObject() ? described : geoArrow.getOrDefault(name, described);
+    return described.isObject() ? described : arrow.shapes().getOrDefault(name, described);
   }
 
   /**
@@ -208,7 +213,9 @@ final class ParquetInput {
         }
       }
     }
-    return new Column(name, ParquetValues.typeOf(fields.get(at)));
+    return new Column(
+        name,
+        arrow.durations().containsKey(name) ? Type.INTERVAL : ParquetValues.typeOf(fields.get(at)));
   }
 
   private int srid(int at) throws IOException {
@@ -250,7 +257,15 @@ final class ParquetInput {
         : text.replaceFirst("^srid:", "EPSG:");
   }
 
+  /** An editor may change a parameter and keep the code, which then counts as missing. */
   private static String code(JsonNode projJson) {
-    return projJson.at("/id/authority").asText() + ":" + projJson.at("/id/code").asText();
+    double[] parameters =
+        Streams.stream(projJson.at("/conversion/parameters"))
+            .filter(parameter -> parameter.path("unit").isTextual())
+            .mapToDouble(parameter -> parameter.path("value").asDouble())
+            .toArray();
+    return CrsIdentifier.lacksAnyOf(projJson.at("/id/code").asInt(), parameters)
+        ? ""
+        : projJson.at("/id/authority").asText() + ":" + projJson.at("/id/code").asText();
   }
 }

@@ -1,8 +1,8 @@
 package org.geoquilt.client.read;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
@@ -84,7 +84,7 @@ final class RowCoordinates {
     if (systems.isEmpty()) {
       return usualSrid;
     }
-    SortedSet<Integer> claims = new TreeSet<>();
+    NavigableSet<Integer> claims = new TreeSet<>();
     Optional.ofNullable(declared).ifPresent(claims::add);
     systems.forEach(column -> column.sridOf(values.get(column.position())).ifPresent(claims::add));
     boolean inDegrees = namedAsDegrees || claims.stream().allMatch(InputOptions::isInDegrees);

@@ -32,7 +32,7 @@ final class DataFiles {
   private static final Pattern MARKER =
       Pattern.compile(
           "(?s)_SUCCESS|_(common_)?metadata|_(committed|started)_(vacuum)?\\d+|.*_\\$folder\\$|\\..*\\.crc"
-              + "|__MACOSX|\\._.*|\\.DS_Store|(?i:thumbs\\.db|desktop\\.ini)");
+              + "|\\._.*|\\.DS_Store|(?i:thumbs\\.db|desktop\\.ini)");
 
   /** Hidden files, and the folders of a job's unfinished work, may hold rows or copies of them. */
   private static final Pattern HIDDEN =
@@ -92,7 +92,7 @@ final class DataFiles {
           !parts.contains("_delta_log") && !parts.contains(".hoodie"),
           "%s is a Delta Lake or Hudi table, whose files hold deleted rows too; export it first",
           container);
-      if (parts.stream().noneMatch(MARKER.asMatchPredicate())) {
+      if (!parts.contains("__MACOSX") && !MARKER.matcher(Iterables.getLast(parts, "")).matches()) {
         int first = Iterables.indexOf(parts, part -> HIDDEN.matcher(part).matches());
         if (first < 0) {
           visible.add(name);

@@ -10,34 +10,44 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
 
-/** GeoArrow's description of spatial columns, in the Arrow schema that a Parquet file may carry. */
-final class GeoArrowMetadata {
+/**
+ * What the Arrow schema in a Parquet file says beyond Parquet's own types, by the names of columns.
+ *
+ * @param shapes GeoArrow's descriptions, in the form that GeoParquet has
+ * @param durations how many decimal places of a second the counts in each such column have
+ */
+record ArrowSchema(Map<String, JsonNode> shapes, Map<String, Integer> durations) {
+  static final ArrowSchema NONE = new ArrowSchema(Map.of(), Map.of());
+
   private static final String PREFIX = "geoarrow.";
 
   /** A message starts with this mark, which older writers leave out, and then its length. */
   private static final int CONTINUATION = -1;
 
-  private GeoArrowMetadata() {}
-
-  /** Returns each spatial column's description by its name, in the form that GeoParquet has. */
-  static Map<String, JsonNode> columnsOf(String base64) throws IOException {
-    Map<String, JsonNode> columns = new HashMap<>();
+  static ArrowSchema parse(String base64) throws IOException {
+    ArrowSchema found = new ArrowSchema(new HashMap<>(), new HashMap<>());
     try {
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(base64));
       bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
       Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
       for (int at = 0; at < schema.fieldsLength(); at++) {
         Field field = schema.fields(at);
-        describe(field).ifPresent(description -> columns.put(field.name(), description));
+        describe(field).ifPresent(description -> found.shapes.put(field.name(), description));
+        if (field.typeType() == Type.Duration) {
+          // The units are numbered from seconds on, in steps of a thousand.
+          found.durations.put(field.name(), 3 * ((Duration) field.type(new Duration())).unit());
+        }
       }
     } catch (RuntimeException e) {
       throw new IOException("its Arrow schema is damaged", e);
     }
-    return columns;
+    return found;
   }
 
   private static Optional<JsonNode> describe(Field field) throws IOException {
