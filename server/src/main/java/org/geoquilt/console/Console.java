@@ -168,6 +168,7 @@ public final class Console implements AutoCloseable {
 
   /** Not through SQL: a page that polls would push everybody's queries out of the log. */
   private Listing systemTable(ConsoleRequest request, AccessControl access) {
+    access.refresh();
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
     VirtualTable table =

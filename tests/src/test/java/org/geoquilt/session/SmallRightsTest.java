@@ -1,8 +1,15 @@
 package org.geoquilt.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -98,5 +105,34 @@ class SmallRightsTest extends RightsFixture {
     assertDenied(ann, "SELECT nextval('tags')");
     ann.run("ROLLBACK TO s");
     assertDenied(ann, "SELECT setval('tags', 1)");
+  }
+
+  private HttpResponse<String> call(String authorization, String method, String path)
+      throws IOException, InterruptedException {
+    try (HttpClient browser = HttpClient.newHttpClient()) {
+      return browser.send(
+          HttpRequest.newBuilder(
+                  URI.create("http://127.0.0.1:" + cluster.consolePort(1) + "/api/" + path))
+              .headers("Geoquilt-Console", "1", "Authorization", authorization)
+              .method(method, HttpRequest.BodyPublishers.noBody())
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  @Test
+  void testRevokeAtAnotherNodeGovernsTheConsolesSystemTables() throws Exception {
+    administrator.run("CREATE USER sue PASSWORD 'secret'");
+    String basic = "Basic " + Base64.getEncoder().encodeToString("sue:secret".getBytes(UTF_8));
+    String token = call(basic, "POST", "login").body().replace("\"", "");
+    for (int round = 0; round < 3; round++) {
+      administrator.run("GRANT reader TO sue");
+      assertThat(call(token, "GET", "system?table=coordinators").statusCode()).isEqualTo(200);
+
+      cluster.catalog().users().update(all -> all.revoke("reader", "sue"));
+
+      assertThat(call(token, "GET", "system?table=coordinators").body())
+          .contains("permission denied");
+    }
   }
 }
