@@ -42,6 +42,8 @@ class HiddenCountsTest extends RightsFixture {
           boxed    | SELECT count(*) FROM $ WHERE ST_DWithin(geom, ST_Point(1, 1), 100)
           paired   | SELECT count(*) FROM $ a JOIN $ b ON ST_Intersects(a.geom, b.geom)
           joined   | SELECT count(*) FROM $ a JOIN $_areas b ON ST_Intersects(a.geom, b.geom)
+          drawn    | SELECT count(a.id) FROM $_areas b LEFT JOIN (SELECT * FROM $ WHERE random() < id + 1) a ON ST_Intersects(a.geom, b.geom)
+          sampled  | SELECT count(*) FROM $_areas b WHERE EXISTS (SELECT FROM $ a WHERE random() < id + 1 AND ST_Intersects(a.geom, b.geom))
           nearest  | SELECT n.id FROM $_areas a, LATERAL (SELECT id FROM $ ORDER BY geom <-> a.geom LIMIT 1) n
           """)
   void testHiddenRowsSystemCausesNoError(String table, String query) throws SQLException {
