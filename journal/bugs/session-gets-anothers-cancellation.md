@@ -11,3 +11,5 @@ The cause was found by reading the code and the bytecode. Dropping 25 users besi
 **Wrong guess.** The 57014 had been blamed on shared snapshot pins and sequence draws, which were guarded then. It may have had this cause instead.
 
 **Fix.** `UserStore` runs its listeners under an empty checkpoint. `UserStoreTest.testListenersRunOutsideTheCallersCheckpoint` fails without that.
+
+**Proof.** `ForeignCancellationTest` forces the race. A cancelled thread notices a change of the users, and slow listeners make it overdue. Without the fix, a bystander's next `FETCH` got that thread's 28000, with the other user's name.

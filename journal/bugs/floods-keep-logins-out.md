@@ -1,0 +1,13 @@
+# A flood evicted logins from its own address
+
+**Found by** the list of known faults, since the manual admitted it.
+
+**How it showed.** With 2,000 connections waiting, each new one evicted the oldest from the most crowded address, even one that was proving its password.
+
+**Cause.** All connections from one address counted alike.
+
+**Fix.** If most of them name one user, or none yet, the oldest of those goes. This mends only a part. A flood that names a new user each time cannot be told from logins, and the JDK's HTTP server gives no way to evict a silent socket. PostgreSQL refuses all logins under a much smaller flood.
+
+**Test.** `PreAuthConnectionsTest.testSilentFloodSparesALoginFromItsOwnAddress` failed without the fix.
+
+**Cost.** An eviction looks at up to 2,000 entries.
