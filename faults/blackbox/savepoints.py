@@ -11,7 +11,6 @@ from .unlabelled import Event, Events, Recorder, Violations, answered, commit, r
 from .wire import DUPLICATE, UNAVAILABLE, Connection, Failure
 
 FIRST_KEY = -1
-ROLLED_BACK = "40000"
 KEPT = [0, 2, 3]
 SETUP = [
     "CREATE TABLE permits (code integer PRIMARY KEY, geom geometry)",
@@ -38,7 +37,7 @@ class Registrar:
                 connection.run("SET geoquilt.small_write_rows = 0")
             connection.run(f"BEGIN; {self._inserting(key)}; SAVEPOINT s")
             refusals.append(_refusal(connection, self._inserting(key + 1, duplicate)))
-            _go_back(connection, refusals[0])
+            connection.run("ROLLBACK TO s")
             connection.run(f"{self._inserting(key + 2)}; SAVEPOINT t")
             connection.run(f"{self._inserting(key + 3)}; DELETE FROM permits WHERE code = {key}; ROLLBACK TO t")
             connection.run(self._inserting(key + 3))
@@ -65,16 +64,6 @@ def _refusal(connection: Connection, sql: str) -> str | None:
             raise
         return failure.code
     return None
-
-
-def _go_back(connection: Connection, refusal: str | None) -> None:
-    """Only a fault in the failed statement may cost the whole transaction. It is then recorded as that fault."""
-    try:
-        connection.run("ROLLBACK TO s")
-    except Failure as failure:
-        if (refusal, failure.code) == (UNAVAILABLE, ROLLED_BACK):
-            raise Failure(UNAVAILABLE, failure.message) from failure
-        raise
 
 
 def read_permits(clients: Recorder, gateway: str) -> Event:

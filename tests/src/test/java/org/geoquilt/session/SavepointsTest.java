@@ -29,7 +29,6 @@ class SavepointsTest {
 
   @BeforeEach
   void connect() throws SQLException {
-    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(DriverManager.getConnection(CLUSTER.url(1) + "&preferQueryMode=simple"));
     bob = new SqlClient(CLUSTER.connect());
     bob.run(
@@ -139,15 +138,17 @@ class SavepointsTest {
 
   @Test
   void onlyTheConflictsOfWhatIsUndoneGoWithIt() throws SQLException {
-    ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t WHERE id <= 2");
-    bob.run("DELETE FROM t WHERE id = 2");
-    assertThat(ann.failure(IDS)).isEqualTo("40001");
-    ann.run("ROLLBACK TO s");
-    assertThat(ann.run(IDS)).containsExactly("1", "3");
-    ann.run("DELETE FROM t WHERE id = 1; SAVEPOINT s");
-    bob.run("DELETE FROM t WHERE id = 1");
-    assertThat(ann.failure(IDS)).isEqualTo("40001");
-    assertThat(ann.failure("ROLLBACK TO s; COMMIT")).isEqualTo("40001");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; INSERT INTO t VALUES (3); SAVEPOINT s; DELETE FROM t WHERE id <= 2");
+      bob.run("DELETE FROM t WHERE id = 2");
+      assertThat(ann.failure(IDS)).isEqualTo("40001");
+      ann.run("ROLLBACK TO s");
+      assertThat(ann.run(IDS)).containsExactly("1", "3");
+      ann.run("DELETE FROM t WHERE id = 1; SAVEPOINT s");
+      bob.run("DELETE FROM t WHERE id = 1");
+      assertThat(ann.failure(IDS)).isEqualTo("40001");
+      assertThat(ann.failure("ROLLBACK TO s; COMMIT")).isEqualTo("40001");
+    }
   }
 
   @Test
@@ -192,12 +193,38 @@ class SavepointsTest {
   @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO t VALUES (0)", "TRUNCATE t"})
   @Tag("slow")
-  void whatCannotBeUndoneEndsTheSession(String unwanted) throws SQLException {
+  void testWritesAreUndoneHoweverMuchCameBefore(String unwanted) throws SQLException {
     insertOneByOne();
-    ann.run(unwanted);
+    for (int id = 301; id <= 302; id++) {
+      ann.run(unwanted + "; ROLLBACK TO s; TABLE t LIMIT 1; ROLLBACK TO s");
+      ann.run("INSERT INTO t VALUES (" + id + "); SAVEPOINT s");
+    }
+    ann.run("COMMIT");
+    assertThat(bob.run("SELECT id FROM t WHERE length(filling) = 270000 ORDER BY oid"))
+        .isEqualTo(bob.run("SELECT generate_series(1, 302)"));
+  }
+
+  @Test
+  void whatCannotBeUndoneEndsTheSession() throws SQLException {
+    String others = "SAVEPOINT other;".repeat(500);
+    ann.run("BEGIN; DELETE FROM t;" + others + "SAVEPOINT s;" + others);
     assertThatThrownBy(() -> ann.run("ROLLBACK TO s")).hasMessageContaining("whole transaction");
     assertThatThrownBy(() -> ann.run("ROLLBACK")).isInstanceOf(SQLException.class);
     assertThat(bob.run(IDS)).containsExactly("1", "2");
+  }
+
+  @Test
+  @Tag("slow")
+  void testGoingBackNeedsNoCatalog() throws SQLException {
+    try (TestCluster cluster = new TestCluster(3, 1);
+        SqlClient client = new SqlClient(cluster.connect(1))) {
+      client.run("CREATE TABLE t (id int)");
+      client.run("BEGIN; INSERT INTO t VALUES (1); TABLE t; SAVEPOINT first");
+      client.run("INSERT INTO t VALUES (2); SAVEPOINT s; INSERT INTO t VALUES (3)");
+      cluster.kill("coordinator-2");
+      cluster.kill("coordinator-3");
+      assertThat(client.run("ROLLBACK TO s")).isEmpty();
+    }
   }
 
   @Test

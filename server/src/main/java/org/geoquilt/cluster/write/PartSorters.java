@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,7 +12,6 @@ import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
@@ -31,18 +31,12 @@ final class PartSorters implements AutoCloseable {
   /** Which sorter a row goes to. */
   record Target(long table, boolean tombstones) {}
 
-  /** An open sorter at a savepoint. The log is null if it had none. */
+  /** An open sorter at a savepoint. */
   private record Mark(PartSorter sorter, long rows, RedoLog log, int length) {
     boolean describes(PartSorter now) {
       return sorter.equals(now) && rows == now.rows();
     }
   }
-
-  /** Each part costs the commit a sync, and some drivers set a savepoint before every statement. */
-  private static final int MAX_SEALS_FOR_SAVEPOINTS = 256;
-
-  /** Savepoints may hold on to the log of every sorter that has been sealed. */
-  private static final long MAX_LOGGED_BYTES = 32 << 20;
 
   private final Catalog catalog;
   private final Lease lease;
@@ -62,9 +56,15 @@ final class PartSorters implements AutoCloseable {
   /** Of the open sorters that have one. None is begun before the first savepoint. */
   private final Map<Target, RedoLog> logs = new HashMap<>();
 
-  private boolean logging;
-  private long loggedBytes;
-  private int sealsForSavepoints;
+  /**
+   * The rows that a return to a savepoint has yet to give to new sorters. Those need ids from the
+   * catalog, and the return must not fail for want of them.
+   */
+  private final Map<Target, RedoLog> toReplay = new LinkedHashMap<>();
+
+  /** It is null until the first savepoint. */
+  private RedoLog.Store logged;
+
   private Sampler sampler;
 
   private long cachedBytes;
@@ -110,9 +110,19 @@ final class PartSorters implements AutoCloseable {
     if (open.containsKey(target) && open.get(target).isFull(rows)) {
       seal(target);
     }
-    if (logging && loggedBytes < MAX_LOGGED_BYTES && !open.containsKey(target)) {
-      logs.put(target, new RedoLog());
+    if (logged != null && !open.containsKey(target)) {
+      logs.put(target, new RedoLog(logged));
     }
+    if (logs.containsKey(target) && !logs.get(target).add(schema, rows, append)) {
+      logs.remove(target);
+    }
+    sort(target, schema, rows, append);
+  }
+
+  private void sort(
+      Target target, SegmentSchema schema, Batch rows, BiConsumer<PartSorter, Batch> append) {
+    boolean wasTorn = torn;
+    torn = true;
     PartSorter sorter =
         open.computeIfAbsent(
             target,
@@ -122,13 +132,7 @@ final class PartSorters implements AutoCloseable {
                     target.tombstones() ? SegmentSchema.TOMBSTONES : schema,
                     room.directory(),
                     this::weigh));
-    boolean wasTorn = torn;
-    torn = true;
     append.accept(sorter, rows);
-    if (logs.containsKey(target)
-        && !logs.get(target).add(new RedoLog.Entry(schema, rows, append))) {
-      endLog(target);
-    }
     if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
@@ -146,7 +150,17 @@ final class PartSorters implements AutoCloseable {
     return sorting ? Optional.empty() : Optional.of(unsorted);
   }
 
+  private void replay() {
+    for (Target target : List.copyOf(toReplay.keySet())) {
+      RedoLog log = toReplay.remove(target);
+      logs.put(target, log);
+      log.entries()
+          .forEach(entry -> sort(target, entry.schema(), entry.rows().get(), entry.append()));
+    }
+  }
+
   private void startSorting() {
+    replay();
     if (!sorting) {
       sorting = true;
       unsorted
@@ -159,14 +173,9 @@ final class PartSorters implements AutoCloseable {
 
   /** A load that has no rows yet may still turn out small. */
   private void sortAnyRows() {
-    if (unsorted.rows() > 0) {
+    if (sorting || unsorted.rows() > 0) {
       startSorting();
     }
-  }
-
-  private void endLog(Target target) {
-    RedoLog ended = logs.remove(target);
-    loggedBytes += ended == null ? 0 : ended.bytes();
   }
 
   /** Ids that are greater than those of all rows so far, and less than those of any to come. */
@@ -198,11 +207,13 @@ final class PartSorters implements AutoCloseable {
   }
 
   void sealTombstones() {
+    replay();
     List.copyOf(open.keySet()).stream().filter(Target::tombstones).forEach(this::seal);
   }
 
   /** Those that have rows which are not yet in a part. */
   List<Long> openTables() {
+    replay();
     return sorting ? open.keySet().stream().map(Target::table).toList() : unsorted.tables();
   }
 
@@ -213,7 +224,7 @@ final class PartSorters implements AutoCloseable {
     PartFacts facts = sorter.finish();
     sorter.cacheIf(this::tryCache);
     sealed.put(sorter.part(), open.remove(target));
-    endLog(target);
+    logs.remove(target);
     Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
     parts.put(part.id(), part);
     onSealed.accept(target.table, part);
@@ -222,21 +233,19 @@ final class PartSorters implements AutoCloseable {
 
   /**
    * Returns what takes back the rows that are added from now on, after the write set has been put
-   * back. A sorter cannot give up rows, so one that has no {@link RedoLog} is sealed, though only
-   * so often. After that it fails if rows have joined those of such a sorter.
+   * back. A sorter cannot give up rows, so one that has no {@link RedoLog} is sealed.
    */
   Runnable savepoint() {
-    logging = true;
-    List<Target> unlogged = open.keySet().stream().filter(each -> !logs.containsKey(each)).toList();
-    if (!unlogged.isEmpty() && sealsForSavepoints < MAX_SEALS_FOR_SAVEPOINTS) {
-      sealsForSavepoints++;
-      unlogged.forEach(this::seal);
+    replay();
+    if (logged == null) {
+      logged = new RedoLog.Store(room.directory());
     }
+    List.copyOf(Sets.difference(open.keySet(), logs.keySet())).forEach(this::seal);
     Map<Target, Mark> marks = new LinkedHashMap<>();
     open.forEach(
         (target, sorter) -> {
           RedoLog log = logs.get(target);
-          marks.put(target, new Mark(sorter, sorter.rows(), log, log == null ? 0 : log.length()));
+          marks.put(target, new Mark(sorter, sorter.rows(), log, log.entries().size()));
         });
     boolean wasSorting = sorting;
     Runnable ofUnsorted = unsorted.savepoint();
@@ -249,6 +258,7 @@ final class PartSorters implements AutoCloseable {
         }
       }
       torn = false;
+      toReplay.clear();
       marks.forEach((target, mark) -> restore(target, mark));
     };
   }
@@ -260,15 +270,8 @@ final class PartSorters implements AutoCloseable {
     Part part = parts.get(mark.sorter.part());
     if (part != null && mark.sorter.rows() == mark.rows) {
       onSealed.accept(target.table, part);
-    } else if (mark.log != null) {
-      for (RedoLog.Entry entry : mark.log.first(mark.length)) {
-        add(target, entry.schema(), entry.rows(), entry.append());
-      }
     } else {
-      throw SqlException.unsupported(
-          "taking back rows after more than "
-              + MAX_SEALS_FOR_SAVEPOINTS
-              + " savepoints with large writes");
+      toReplay.put(target, mark.log.first(mark.length));
     }
   }
 
@@ -287,7 +290,6 @@ final class PartSorters implements AutoCloseable {
   void abandon(long table) {
     sortAnyRows();
     for (Target target : List.of(new Target(table, false), new Target(table, true))) {
-      endLog(target);
       discard(target);
     }
   }
@@ -301,6 +303,7 @@ final class PartSorters implements AutoCloseable {
   @Override
   public void close() {
     room.leave();
+    Optional.ofNullable(logged).ifPresent(RedoLog.Store::close);
     room.uncache(cachedBytes);
     open.values().forEach(PartSorter::close);
     sealed.values().forEach(PartSorter::close);

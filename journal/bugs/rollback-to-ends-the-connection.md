@@ -1,0 +1,14 @@
+# ROLLBACK TO ended the connection after large writes
+
+**Found by** reading: the manual of 7e613a31 stated it as a limit.
+
+**How it showed.** After 32 MiB under savepoints, or 256 large statements, `ROLLBACK TO` failed with 40000 and lost the transaction. It did the same whenever the catalog was out of reach.
+
+**Cause.** A sorter cannot give up rows. A savepoint either [keeps a log of them](long-loop-cannot-go-back.md) or seals the sorter. Logs cost heap and seals cost parts, so both had a limit. Filling a new sorter from a log took an id from the catalog.
+
+**Fix.** After the first 8 MiB, logs go to a scratch file. A log may hold a 32nd of all that came before, so parts stay few without a limit on seals. The new sorter is filled only when the next statement needs it.
+`faults/blackbox/savepoints.py` again allows no 40000 there.
+
+**Tests.** `SavepointsTest.testWritesAreUndoneHoweverMuchCameBefore` and `testGoingBackNeedsNoCatalog` failed without the fix.
+
+**Cost.** Rows under savepoints reach the gateway's disk twice, and a `ROLLBACK TO` sorts up to 32 MiB again. A savepoint with 500 others open on each side still cannot be returned to.
