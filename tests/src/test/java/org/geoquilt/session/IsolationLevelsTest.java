@@ -26,7 +26,6 @@ class IsolationLevelsTest {
 
   @BeforeEach
   void connect() throws SQLException {
-    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
     bob = new SqlClient(CLUSTER.connect());
     bob.run(
@@ -94,24 +93,28 @@ class IsolationLevelsTest {
 
   @Test
   void aLaterStatementHidesNoConflict() throws SQLException {
-    ann.run("BEGIN; UPDATE nests SET id = id + 1 RETURNING id");
-    bob.run("UPDATE nests SET id = id + 10");
-    assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
-    ann.run("ROLLBACK; BEGIN; INSERT INTO nests VALUES (2, NULL)");
-    bob.run("ALTER TABLE nests ADD UNIQUE (id)");
-    assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
-    ann.run("ROLLBACK; BEGIN; CREATE VIEW seen AS SELECT id FROM nests");
-    bob.run("ALTER TABLE nests RENAME id TO other");
-    assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
-    assertThat(bob.run("SELECT other FROM nests")).containsExactly("11");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; UPDATE nests SET id = id + 1 RETURNING id");
+      bob.run("UPDATE nests SET id = id + 10");
+      assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
+      ann.run("ROLLBACK; BEGIN; INSERT INTO nests VALUES (2, NULL)");
+      bob.run("ALTER TABLE nests ADD UNIQUE (id)");
+      assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
+      ann.run("ROLLBACK; BEGIN; CREATE VIEW seen AS SELECT id FROM nests");
+      bob.run("ALTER TABLE nests RENAME id TO other");
+      assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
+      assertThat(bob.run("SELECT other FROM nests")).containsExactly("11");
+    }
   }
 
   @Test
   void aLaterStatementHidesNoDuplicateOfASerialNumber() throws SQLException {
-    bob.run("CREATE TABLE copies (id serial PRIMARY KEY, n int)");
-    ann.run("BEGIN; INSERT INTO copies (n) VALUES (1)");
-    bob.run("INSERT INTO copies VALUES (1, 2)");
-    assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("23505");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      bob.run("CREATE TABLE copies (id serial PRIMARY KEY, n int)");
+      ann.run("BEGIN; INSERT INTO copies (n) VALUES (1)");
+      bob.run("INSERT INTO copies VALUES (1, 2)");
+      assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("23505");
+    }
   }
 
   @Test
@@ -126,10 +129,12 @@ class IsolationLevelsTest {
 
   @Test
   void aCursorKeepsItsSnapshotWhileItsTransactionMovesOn() throws SQLException {
-    ann.run("BEGIN; INSERT INTO nests VALUES (2, NULL); DECLARE early CURSOR FOR " + IDS);
-    bob.run("TRUNCATE nests");
-    assertThat(ann.run(IDS)).containsExactly("2");
-    assertThat(ann.run("FETCH ALL early")).containsExactly("1", "2");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; INSERT INTO nests VALUES (2, NULL); DECLARE early CURSOR FOR " + IDS);
+      bob.run("TRUNCATE nests");
+      assertThat(ann.run(IDS)).containsExactly("2");
+      assertThat(ann.run("FETCH ALL early")).containsExactly("1", "2");
+    }
   }
 
   @Test

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Without locks, two transactions conflict if they change the same row, and only then. */
+/** Changes of different rows never conflict. Those of one row do, if its lock is lost. */
 class RowConflictsTest {
   private static final TestCluster CLUSTER = new TestCluster(3);
   private static final String CONFLICT = "40001";
@@ -32,7 +32,6 @@ class RowConflictsTest {
   /** The shapes overlap, so that the footprints of tombstones cannot tell the rows apart. */
   @BeforeEach
   void connect() throws SQLException {
-    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
     bob = new SqlClient(CLUSTER.connect());
     ann.run(
@@ -96,15 +95,17 @@ class RowConflictsTest {
           """)
   @Tag("slow")
   void testSameRowConflicts(String first, String second, boolean merged) throws SQLException {
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
 
-    ann.run("BEGIN; " + first);
-    bob.run(second);
-    List<String> stored = bob.run("SELECT * FROM plots ORDER BY id");
-    if (merged) {
-      awaitMerge();
+      ann.run("BEGIN; " + first);
+      bob.run(second);
+      List<String> stored = bob.run("SELECT * FROM plots ORDER BY id");
+      if (merged) {
+        awaitMerge();
+      }
+      assertThat(ann.failure("COMMIT")).isEqualTo(CONFLICT);
+      assertThat(bob.run("SELECT * FROM plots ORDER BY id")).isEqualTo(stored);
     }
-    assertThat(ann.failure("COMMIT")).isEqualTo(CONFLICT);
-    assertThat(bob.run("SELECT * FROM plots ORDER BY id")).isEqualTo(stored);
   }
 
   @ParameterizedTest
@@ -120,18 +121,34 @@ class RowConflictsTest {
 
   @Test
   void testConflictFailsTheNextStatementUntilItIsRolledBack() throws SQLException {
-    ann.run("BEGIN; UPDATE plots SET n = 1 WHERE id = 1; SAVEPOINT edit");
-    ann.run("UPDATE plots SET n = 1 WHERE id = 2");
-    bob.run("UPDATE plots SET n = 2 WHERE id = 2");
-    assertThat(ann.failure("TABLE plots")).isEqualTo(CONFLICT);
-    ann.run("ROLLBACK TO edit; UPDATE plots SET n = n + 1 WHERE id = 2; COMMIT");
-    assertThat(bob.run("SELECT n FROM plots WHERE id < 3 ORDER BY id")).containsExactly("1", "3");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; UPDATE plots SET n = 1 WHERE id = 1; SAVEPOINT edit");
+      ann.run("UPDATE plots SET n = 1 WHERE id = 2");
+      bob.run("UPDATE plots SET n = 2 WHERE id = 2");
+      assertThat(ann.failure("TABLE plots")).isEqualTo(CONFLICT);
+      ann.run("ROLLBACK TO edit; UPDATE plots SET n = n + 1 WHERE id = 2; COMMIT");
+      assertThat(bob.run("SELECT n FROM plots WHERE id < 3 ORDER BY id")).containsExactly("1", "3");
+    }
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 6})
   @Tag("slow")
   void testEveryAcknowledgedIncrementCounts(int rows) throws Exception {
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      int _ = incrementConcurrently(rows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  @Tag("slow")
+  void testEveryIncrementSucceedsUnderLocks(int rows) throws Exception {
+    assertThat(incrementConcurrently(rows)).isEqualTo(90);
+  }
+
+  /** Returns how many increments were acknowledged, all of which must count. */
+  private int incrementConcurrently(int rows) throws Exception {
     int editors = 6;
     int turns = 15;
     List<Callable<Integer>> work =
@@ -146,6 +163,7 @@ class RowConflictsTest {
     }
     assertThat(acknowledged).isGreaterThanOrEqualTo(rows * turns);
     assertThat(bob.run("SELECT count(*), sum(n) FROM plots")).containsExactly("8|" + acknowledged);
+    return acknowledged;
   }
 
   private static int increment(int id, int turns) throws SQLException {

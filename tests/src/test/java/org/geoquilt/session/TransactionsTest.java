@@ -22,7 +22,6 @@ class TransactionsTest {
 
   @BeforeEach
   void connect() throws SQLException {
-    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
     bob = new SqlClient(CLUSTER.connect());
     ann.run(
@@ -108,9 +107,11 @@ class TransactionsTest {
     ann.run("BEGIN; INSERT INTO plots VALUES (3, NULL)");
     bob.run("INSERT INTO plots VALUES (4, NULL)");
     ann.run("COMMIT");
-    ann.run("BEGIN; DELETE FROM plots WHERE id <= 2");
-    bob.run("DELETE FROM plots WHERE id = 2");
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; DELETE FROM plots WHERE id <= 2");
+      bob.run("DELETE FROM plots WHERE id = 2");
+      assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    }
     assertThat(ann.run(IDS)).containsExactly("1", "3", "4");
   }
 
@@ -223,57 +224,63 @@ class TransactionsTest {
 
   @Test
   void ofTwoConcurrentLoadsOfOneKeyTheSecondToCommitFails() throws SQLException {
-    ann.run("CREATE TABLE raced (fid serial PRIMARY KEY, name text)");
-    ann.run("BEGIN; INSERT INTO raced (name) VALUES ('numbered')");
-    bob.run("INSERT INTO raced VALUES (1, 'chosen')");
-    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("CREATE TABLE raced (fid serial PRIMARY KEY, name text)");
+      ann.run("BEGIN; INSERT INTO raced (name) VALUES ('numbered')");
+      bob.run("INSERT INTO raced VALUES (1, 'chosen')");
+      assertThat(ann.failure("COMMIT")).isEqualTo("23505");
 
-    ann.run("BEGIN; INSERT INTO raced VALUES (5, 'late')");
-    bob.run("INSERT INTO raced VALUES (5, 'early')");
-    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+      ann.run("BEGIN; INSERT INTO raced VALUES (5, 'late')");
+      bob.run("INSERT INTO raced VALUES (5, 'early')");
+      assertThat(ann.failure("COMMIT")).isEqualTo("23505");
 
-    ann.run("BEGIN; INSERT INTO raced VALUES (6, 'late')");
-    bob.run("INSERT INTO raced VALUES (7, 'early')");
-    ann.run("COMMIT");
-    assertThat(ann.run("SELECT * FROM raced ORDER BY 1"))
-        .containsExactly("1|chosen", "5|early", "6|late", "7|early");
+      ann.run("BEGIN; INSERT INTO raced VALUES (6, 'late')");
+      bob.run("INSERT INTO raced VALUES (7, 'early')");
+      ann.run("COMMIT");
+      assertThat(ann.run("SELECT * FROM raced ORDER BY 1"))
+          .containsExactly("1|chosen", "5|early", "6|late", "7|early");
+    }
   }
 
   @Test
   void anAlterationAndAConcurrentLoadNeverLoseEachOthersWork() throws SQLException {
-    ann.run("CREATE TABLE altered (n int); INSERT INTO altered VALUES (1)");
-    ann.run("BEGIN; ALTER TABLE altered ALTER n TYPE bigint");
-    bob.run("INSERT INTO altered VALUES (2)");
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("CREATE TABLE altered (n int); INSERT INTO altered VALUES (1)");
+      ann.run("BEGIN; ALTER TABLE altered ALTER n TYPE bigint");
+      bob.run("INSERT INTO altered VALUES (2)");
+      assertThat(ann.failure("COMMIT")).isEqualTo("40001");
 
-    bob.run("BEGIN; INSERT INTO altered VALUES (2)");
-    ann.run("ALTER TABLE altered ADD UNIQUE (n)");
-    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+      bob.run("BEGIN; INSERT INTO altered VALUES (2)");
+      ann.run("ALTER TABLE altered ADD UNIQUE (n)");
+      assertThat(bob.failure("COMMIT")).isEqualTo("40001");
 
-    bob.run("BEGIN; INSERT INTO altered VALUES (3)");
-    ann.run("ALTER TABLE altered ADD COLUMN m int DEFAULT 7");
-    assertThat(bob.failure("COMMIT")).isEqualTo("40001");
-    assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7", "2|7");
+      bob.run("BEGIN; INSERT INTO altered VALUES (3)");
+      ann.run("ALTER TABLE altered ADD COLUMN m int DEFAULT 7");
+      assertThat(bob.failure("COMMIT")).isEqualTo("40001");
+      assertThat(bob.run("SELECT * FROM altered ORDER BY 1")).containsExactly("1|7", "2|7");
 
-    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN k int DEFAULT 8");
-    bob.run("INSERT INTO altered VALUES (3)");
-    ann.run("COMMIT");
-    assertThat(bob.run("SELECT * FROM altered ORDER BY 1"))
-        .containsExactly("1|7|8", "2|7|8", "3|7|8");
+      ann.run("BEGIN; ALTER TABLE altered ADD COLUMN k int DEFAULT 8");
+      bob.run("INSERT INTO altered VALUES (3)");
+      ann.run("COMMIT");
+      assertThat(bob.run("SELECT * FROM altered ORDER BY 1"))
+          .containsExactly("1|7|8", "2|7|8", "3|7|8");
 
-    ann.run("DELETE FROM altered WHERE n > 1");
-    ann.run("BEGIN; ALTER TABLE altered ADD COLUMN u int DEFAULT 9 UNIQUE");
-    bob.run("INSERT INTO altered VALUES (4)");
-    assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+      ann.run("DELETE FROM altered WHERE n > 1");
+      ann.run("BEGIN; ALTER TABLE altered ADD COLUMN u int DEFAULT 9 UNIQUE");
+      bob.run("INSERT INTO altered VALUES (4)");
+      assertThat(ann.failure("COMMIT")).isEqualTo("23505");
+    }
   }
 
   @Test
   void testSecondOfTwoUpdatesWithoutKeyFails() throws SQLException {
-    ann.run("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
-    ann.run("BEGIN; UPDATE counter SET n = n + 1");
-    bob.run("UPDATE counter SET n = n + 10");
-    assertThat(ann.failure("COMMIT")).isEqualTo("40001");
-    assertThat(ann.run("TABLE counter")).containsExactly("10");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("CREATE TABLE counter (n int); INSERT INTO counter VALUES (0)");
+      ann.run("BEGIN; UPDATE counter SET n = n + 1");
+      bob.run("UPDATE counter SET n = n + 10");
+      assertThat(ann.failure("COMMIT")).isEqualTo("40001");
+      assertThat(ann.run("TABLE counter")).containsExactly("10");
+    }
   }
 
   @Test

@@ -28,7 +28,6 @@ class UniqueKeysTest {
 
   @BeforeEach
   void connect() throws SQLException {
-    ForgetfulKeeper.takeOver(CLUSTER);
     ann = new SqlClient(CLUSTER.connect());
     bob = new SqlClient(CLUSTER.connect());
     ann.run(
@@ -145,11 +144,13 @@ class UniqueKeysTest {
           ALTER TABLE owners ADD UNIQUE (note)       | INSERT INTO owners VALUES (3, 'c', ''), (4, 'd', '')
           """)
   void testCommitFindsDuplicateOfConcurrentLoad(String first, String second) throws SQLException {
-    ann.run("BEGIN; " + first);
-    bob.run(second);
-    ann.run("INSERT INTO owners VALUES (9)");
-    assertThat(ann.failure("COMMIT")).isEqualTo(DUPLICATE);
-    assertThat(bob.run("SELECT id FROM owners WHERE id = 9")).isEmpty();
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.run("BEGIN; " + first);
+      bob.run(second);
+      ann.run("INSERT INTO owners VALUES (9)");
+      assertThat(ann.failure("COMMIT")).isEqualTo(DUPLICATE);
+      assertThat(bob.run("SELECT id FROM owners WHERE id = 9")).isEmpty();
+    }
   }
 
   @ParameterizedTest
@@ -181,8 +182,12 @@ class UniqueKeysTest {
     ann.run("BEGIN; " + insert.formatted(value));
     assertThat(ann.failure(insert.formatted(equal))).isEqualTo(DUPLICATE);
     ann.run("ROLLBACK; BEGIN; " + insert.formatted(equal));
-    bob.run("INSERT INTO typed VALUES (NULL), (NULL), (NULL), (%s)".formatted(value));
-    assertThat(ann.failure("COMMIT")).isEqualTo(DUPLICATE);
+    assertThat(bob.failure("SET LOCAL lock_timeout = 1; " + insert.formatted(value)))
+        .isEqualTo("55P03");
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      bob.run("INSERT INTO typed VALUES (NULL), (NULL), (NULL), (%s)".formatted(value));
+      assertThat(ann.failure("COMMIT")).isEqualTo(DUPLICATE);
+    }
     assertThat(bob.failure(insert.formatted(equal))).isEqualTo(DUPLICATE);
     assertThat(bob.failure(insert.formatted(other + "), (" + equal))).isEqualTo(DUPLICATE);
     bob.run(insert.formatted("NULL"));

@@ -7,7 +7,6 @@ import com.google.common.collect.TreeMultiset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
 import org.geoquilt.session.SqlClient;
@@ -31,8 +30,6 @@ class RandomChangesTest {
     Multiset<String> tally = TreeMultiset.create();
     List<String> failures = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(WORKERS);
-        // One thread plays both sides of a race, so neither may wait for the other.
-        ForgetfulKeeper _ = ForgetfulKeeper.takeOver(cluster);
         Postgis postgis = new Postgis();
         SqlClient ours = new SqlClient(cluster.connect());
         SqlClient rival = new SqlClient(cluster.connect());

@@ -15,6 +15,7 @@ import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.Workspace;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.changes.Side.Outcome;
 import org.geoquilt.session.SqlClient;
@@ -62,7 +63,12 @@ final class Script {
             .forEach(side -> assertThat(noted(side, few + exchanged).failed()).isFalse());
         switch (values.random().nextInt(10)) {
           case 0, 1 -> block();
-          case 2, 3 -> race();
+          case 2, 3 -> {
+            // One thread plays both sides, so neither may wait for the other.
+            try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(stage.cluster)) {
+              race();
+            }
+          }
           default -> alone(generator().any());
         }
         sometimesDisturb();
