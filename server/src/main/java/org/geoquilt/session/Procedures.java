@@ -58,6 +58,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
           transaction.load("CALL").expect(number("factor", arguments.getFirst()));
       case "system.reserve/0" -> {
         Load load = transaction.load("CALL");
+        // A sample stays open for a whole bulk load, and is never committed.
+        transaction.locks().releaseAll();
         control.reserve(load.id(), load.expected());
       }
       case "system.append/pairs" -> {

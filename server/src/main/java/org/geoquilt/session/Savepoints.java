@@ -16,7 +16,8 @@ final class Savepoints {
   private static final long NAME_BYTES = 128;
   private static final long STATE_BYTES = 512;
 
-  private record Entry(String name, Runnable undo, Runnable onRelease, long bytes) {}
+  private record Entry(
+      String name, Runnable undo, Runnable onRelease, Runnable onError, long bytes) {}
 
   private final List<Entry> open = new ArrayList<>();
   private final SessionMemory memory;
@@ -31,7 +32,7 @@ final class Savepoints {
   }
 
   /** The bytes are those of the state that it alone keeps, beyond the usual. */
-  void add(String name, Runnable undo, Runnable onRelease, long ownBytes) {
+  void add(String name, Runnable undo, Runnable onRelease, Runnable onError, long ownBytes) {
     if (open.size() >= MAX_OPEN) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_OPEN + " savepoints are open");
@@ -39,10 +40,11 @@ final class Savepoints {
     int buried = open.size() - KEPT_AT_EACH_END;
     if (buried >= KEPT_AT_EACH_END) {
       Entry full = open.get(buried);
-      Entry bare = new Entry(full.name(), Savepoints::refuse, full.onRelease(), NAME_BYTES);
+      Entry bare =
+          new Entry(full.name(), Savepoints::refuse, full.onRelease(), full.onError(), NAME_BYTES);
       count(bare.bytes() - open.set(buried, bare).bytes());
     }
-    Entry entry = new Entry(name, undo, onRelease, NAME_BYTES + STATE_BYTES + ownBytes);
+    Entry entry = new Entry(name, undo, onRelease, onError, NAME_BYTES + STATE_BYTES + ownBytes);
     count(entry.bytes());
     open.add(entry);
   }
@@ -63,6 +65,11 @@ final class Savepoints {
   private static void refuse() {
     throw SqlException.unsupported(
         "going back to a savepoint with " + KEPT_AT_EACH_END + " others on either side");
+  }
+
+  /** Says that the work since the last one can only be undone. */
+  void noteError() {
+    open.getLast().onError().run();
   }
 
   /** Forgets it, and all later ones. */

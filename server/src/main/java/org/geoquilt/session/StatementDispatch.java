@@ -7,6 +7,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.ddl.DdlStatements;
+import org.geoquilt.session.ddl.DefinitionLocks;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.query.QueryStatements;
@@ -60,6 +61,7 @@ final class StatementDispatch {
           QueryStatements.explain(explain, context, services.driver());
       case Statement.Show show -> QueryStatements.show(show, settings);
       case Statement.Definition definition -> {
+        new DefinitionLocks(context, writes.tableLocks()).take(definition);
         StatementResult result = new DdlStatements(context, writes, client::notice).run(definition);
         context.transaction().checkKeys();
         yield result;

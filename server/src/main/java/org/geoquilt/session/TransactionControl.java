@@ -121,7 +121,12 @@ final class TransactionControl {
     long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
         List.of(cursors.savepoint(), transaction.savepoint(), settings.savepoint());
-    savepoints.add(name, () -> steps.forEach(Runnable::run), settings.savepointOfMode(), bytes);
+    savepoints.add(
+        name,
+        () -> steps.forEach(Runnable::run),
+        settings.savepointOfMode(),
+        transaction.locks().savepoint(),
+        bytes);
     transaction.setRecoverable(true);
   }
 
@@ -221,6 +226,7 @@ final class TransactionControl {
     if (savepoints.isEmpty()) {
       abort();
     } else {
+      savepoints.noteError();
       client.transactionEnded();
     }
     return error;

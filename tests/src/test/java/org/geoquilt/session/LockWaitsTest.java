@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer waits for the holder of its rows and keys, and then does what PostgreSQL does. */
 class LockWaitsTest {
@@ -221,6 +222,73 @@ class LockWaitsTest {
     eve.run("INSERT INTO large VALUES (0, 5)");
     bob.run("COMMIT");
     assertThat(ann.run("SELECT sum(n) FROM large")).containsExactly("140007");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET n = 10 * t.n FROM plain p WHERE p.id = t.id AND t.id <> 2",
+        "UPDATE t SET n = 10 * n WHERE (SELECT p.n FROM plain p WHERE p.id = t.id) = 1"
+      })
+  void testChangeByWorkersLocksAndFollowsOnlyItsRows(String change) throws Exception {
+    ann.run(
+        "BEGIN; SET LOCAL geoquilt.small_write_rows = 0; SET LOCAL geoquilt.gather_rows = 0; "
+            + change);
+    eve.run(IMPATIENT + INCREMENT + " WHERE id = 2");
+    Future<?> waiting = startWaiting(bob, INCREMENT, 1);
+    ann.run("INSERT INTO t VALUES (3, 0); COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo("1|11 2|4 3|0");
+  }
+
+  @Test
+  void testErrorUnderASavepointReleasesTheLaterLocks() throws SQLException {
+    ann.run("BEGIN; " + INCREMENT + " WHERE id = 1; SAVEPOINT s; " + INCREMENT);
+    assertThat(ann.failure("SELECT 1 / 0")).isEqualTo("22012");
+    bob.run(IMPATIENT + INCREMENT + " WHERE id = 2");
+    assertThat(bob.failure(IMPATIENT + INCREMENT)).isEqualTo("55P03");
+    ann.run("ROLLBACK TO s; COMMIT");
+    assertThat(rowsOf("t")).isEqualTo("1|2 2|3");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "INSERT INTO plain VALUES (3, 3) # ALTER TABLE plain ADD m int DEFAULT 0 # ok # 1|1|0 2|2|0 3|3|0",
+        "INSERT INTO plain VALUES (3, 3) # TRUNCATE plain; INSERT INTO plain VALUES (7, 7) # ok # 7|7",
+        "INSERT INTO plain VALUES (2, 3) # CREATE UNIQUE INDEX ON plain (id) # 23505 # 1|1 2|2 2|3",
+        "UPDATE plain SET n = 5 # ALTER TABLE plain ALTER n TYPE bigint USING 2 * n # ok # 1|10 2|10",
+        "DELETE FROM plain # DROP TABLE plain; CREATE TABLE plain AS TABLE t # ok # 1|1 2|2",
+        "ALTER TABLE plain ALTER n TYPE bigint USING 2 * n # UPDATE plain SET n = n + 1 # ok # 1|3 2|5",
+        "ALTER TABLE plain ADD m int DEFAULT 0 # BEGIN; ALTER TABLE plain ADD k int DEFAULT 9; COMMIT"
+            + " # ok # 1|1|0|9 2|2|0|9",
+        "ALTER TABLE plain ADD CHECK (n > 0) # BEGIN; INSERT INTO plain VALUES (3, 0) # 23514 # 1|1 2|2",
+        "ALTER TABLE plain RENAME TO large; CREATE TABLE plain (id int, n int)"
+            + " # BEGIN; INSERT INTO plain VALUES (3, 3); COMMIT # ok # 3|3",
+        "DROP TABLE t # DELETE FROM t # 42P01 # 1|1 2|2"
+      })
+  void testWritersAndDefinitionsWaitForEachOther(
+      String first, String second, String state, String rows) throws Exception {
+    ann.run("BEGIN; " + first);
+    Future<?> waiting = startWaiting(bob, second, 1);
+    ann.run("COMMIT");
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("plain")).isEqualTo(rows);
+  }
+
+  @Test
+  void testWaiterForATableObeysTheRightsThatItsHolderLeft() throws Exception {
+    ann.run("CREATE ROLE clerk");
+    ann.run("GRANT ALL ON t, plain TO clerk");
+    ann.run("BEGIN; ALTER TABLE t ADD m int; ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    ann.run("ALTER TABLE plain ADD CHECK (n > 0); REVOKE TRUNCATE ON plain FROM clerk");
+    Future<?> deletion = startWaiting(bob, "SET ROLE clerk; DELETE FROM t", 1);
+    Future<?> truncation = startWaiting(eve, "SET ROLE clerk; TRUNCATE plain", 2);
+    ann.run("COMMIT");
+    assertThat(stateOf(deletion)).isEqualTo("ok");
+    assertThat(stateOf(truncation)).isEqualTo("42501");
+    assertThat(ann.run("SELECT id FROM t UNION ALL SELECT id FROM plain")).hasSize(4);
   }
 
   @Test

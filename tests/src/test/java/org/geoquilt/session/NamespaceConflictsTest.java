@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +60,6 @@ class NamespaceConflictsTest {
           DROP SCHEMA s CASCADE              | CREATE VIEW empty.v AS TABLE s.t  | 40001
           DROP SCHEMA empty                  | ALTER TABLE s.t SET SCHEMA empty  | 40001
           ALTER TABLE s.t SET SCHEMA empty   | DROP SCHEMA empty                 | 40001
-          DROP SCHEMA s CASCADE              | ALTER TABLE s.t SET SCHEMA empty  | 40001
           CREATE SCHEMA other                | CREATE SCHEMA other               | 42P06
           ALTER SCHEMA empty RENAME TO other | DROP SCHEMA empty                 | 40001
           CREATE INDEX j ON s.t (b)          | CREATE TABLE s.j ()               | 42P07
@@ -77,6 +77,14 @@ class NamespaceConflictsTest {
     bob.run(first);
     assertThat(ann.failure("COMMIT")).isEqualTo(state);
     assertWhole();
+  }
+
+  @Test
+  void testDropOfAMovedTableFailsIfItsLockIsLost() throws SQLException {
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      testSecondOfTwoConflictingCommitsFails(
+          "DROP SCHEMA s CASCADE", "ALTER TABLE s.t SET SCHEMA empty", "40001");
+    }
   }
 
   @Test

@@ -25,8 +25,16 @@ public record LockClaim(LockSpace space, long[] items, boolean whole) {
     return new LockClaim(new LockSpace(table, LockSpace.Kind.KEYS), hashes, false);
   }
 
+  /**
+   * A writer shares the table with others: its claim has no items, and so conflicts only with one
+   * on the whole space, as an intention lock does.
+   */
+  public static LockClaim ofTable(long oid, boolean exclusive) {
+    return new LockClaim(new LockSpace(oid, LockSpace.Kind.TABLE), new long[0], exclusive);
+  }
+
   boolean isEmpty() {
-    return !whole && items.length == 0;
+    return !whole && items.length == 0 && !space.isOfTable();
   }
 
   int weight() {

@@ -59,6 +59,9 @@ final class LockTable {
     /** A holder that is known to block the request, which saves a search at each release. */
     Owner blocker;
 
+    /** A cycle is closed by a new request, by declared locks, or by a row that gets a locked id. */
+    boolean isKnownToBeInNoCycle;
+
     Owner(BooleanSupplier isGatewayAlive) {
       this.isGatewayAlive = isGatewayAlive;
     }
@@ -101,6 +104,7 @@ final class LockTable {
       withdraw(owner, new LockOutcome.Forgotten());
       owner.request = new QueuedRequest(request, changes, wanted);
       owner.lastRequest = request.first();
+      owner.isKnownToBeInNoCycle = false;
       owner.lastOutcome = owner.request.outcome();
       if (restarts) {
         queue.addFirst(owner);
@@ -128,7 +132,9 @@ final class LockTable {
       return CompletableFuture.completedFuture(new LockOutcome.Forgotten());
     }
     owner.silentTicks = 0;
-    if (isOpen && !owner.held.isEmpty() && reaches(owner, owner, this::holdersAgainst)) {
+    boolean needsSearch = isOpen && !owner.held.isEmpty() && !owner.isKnownToBeInNoCycle;
+    owner.isKnownToBeInNoCycle = isOpen;
+    if (needsSearch && reaches(owner, owner, this::holdersAgainst)) {
       withdraw(owner, new LockOutcome.Deadlock());
       grantToQueue();
     }
@@ -141,6 +147,7 @@ final class LockTable {
     if (owner != null) {
       new TreeMap<>(locks.claims())
           .forEach((number, claim) -> take(owner, number, claim, LongStream.of(claim.items())));
+      queue.forEach(waiter -> waiter.isKnownToBeInNoCycle = false);
       grantToQueue();
     }
   }
@@ -208,6 +215,7 @@ final class LockTable {
     Collection<Taken> released = owner.held.subMap(release.from(), release.to()).values();
     if (release.version() != LockRelease.UNCHANGED) {
       released.stream()
+          .filter(taken -> taken.whole() || !taken.space().isOfTable())
           .collect(groupingBy(Taken::space))
           .forEach((space, locks) -> noteChanges(space, locks, release));
       changes.trim();
@@ -243,6 +251,12 @@ final class LockTable {
       wanted.noteDoubt(space, items);
     } else {
       changes.add(space, items, release.version(), successors);
+      if (spaces
+          .get(space)
+          .holdersOf(LongStream.of(successors.newIds()), false)
+          .anyMatch(holder -> holder.request != null)) {
+        queue.forEach(waiter -> waiter.isKnownToBeInNoCycle = false);
+      }
       if (wanted.follow(space, items)) {
         queue.forEach(waiter -> waiter.request.noteMerges(release.version()));
       }

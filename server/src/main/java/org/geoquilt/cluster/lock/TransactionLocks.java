@@ -108,9 +108,13 @@ public final class TransactionLocks implements AutoCloseable {
   }
 
   private List<LockClaim> needed(List<LockClaim> claims) {
-    return claims.stream()
-        .filter(claim -> !claim.isEmpty() && !wholeSpaces.contains(claim.space()))
-        .toList();
+    return claims.stream().filter(claim -> !claim.isEmpty() && !covers(claim)).toList();
+  }
+
+  /** Whether it has a lock on a table, or on all of its rows, that makes the claim needless. */
+  public boolean covers(LockClaim claim) {
+    return wholeSpaces.contains(claim.space())
+        || (claim.space().isOfTable() && !claim.whole() && weights.contains(claim.space()));
   }
 
   private boolean hasRoomFor(LockClaim claim) {
@@ -154,6 +158,11 @@ public final class TransactionLocks implements AutoCloseable {
   public Runnable savepoint() {
     int from = next;
     return () -> releaseFrom(from);
+  }
+
+  /** Gives up all its locks, and leaves any conflict to the commit. */
+  public void releaseAll() {
+    releaseFrom(0);
   }
 
   private void releaseFrom(int from) {

@@ -270,9 +270,9 @@ public final class Load implements AutoCloseable {
     return recorded;
   }
 
-  /** Says that rows of the table have got new ids, which the gateway has not seen. */
-  public void noteUpdateByWorkers(long table) {
-    updated.addUnknown(table);
+  /** Says that the workers have given rows of the table new ids. */
+  public void noteUpdateByWorkers(long table, RowSuccessors rows) {
+    updated.add(table, rows);
   }
 
   /** Returns, by table, which ids the updated rows have. The load must have committed. */
@@ -316,11 +316,10 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  /** Whether the load's snapshot has all the rows with these ids, each of which is given once. */
-  public boolean seesAll(long table, long[] ids, LoadQueries queries) {
+  /** Returns how many of the rows with these distinct ids the load's snapshot has. */
+  public int countSeen(long table, long[] ids, LoadQueries queries) {
     Snapshot own = snapshot();
-    return RowSearch.liveAmong(ids, own.table(table).orElseThrow(), own, queries).length
-        == ids.length;
+    return RowSearch.liveAmong(ids, own.table(table).orElseThrow(), own, queries).length;
   }
 
   /** Nobody else can change the load's own rows, so those are left out. */

@@ -15,13 +15,12 @@ import org.geoquilt.cluster.lock.RowSuccessors;
 
 /** Which new rows of a load take the place of which old ones, for those who wait for the old. */
 final class UpdatedRows {
-  private static final long UNKNOWN = -1;
 
-  /** One batch of updated rows, whose new ids are consecutive. */
+  /** One batch of updated rows. Their new ids are null while they are unknown. */
   private static final class Run {
     final long table;
     final long[] oldIds;
-    long firstNewId = UNKNOWN;
+    long[] newIds;
 
     Run(long table, long[] oldIds) {
       this.table = table;
@@ -34,17 +33,30 @@ final class UpdatedRows {
 
   /** Returns what must be told the first of the rows' new ids, whenever they are given some. */
   LongConsumer add(long table, long[] oldIds) {
-    if (size + oldIds.length > LockClaim.MAX_ITEMS) {
-      addUnknown(table);
-      return _ -> {};
-    }
-    Run run = new Run(table, oldIds);
-    runs.add(run);
-    size += oldIds.length;
-    return first -> run.firstNewId = first;
+    Run run = addRun(table, oldIds);
+    return first -> run.newIds = LongStream.range(first, first + oldIds.length).toArray();
   }
 
-  void addUnknown(long table) {
+  void add(long table, RowSuccessors rows) {
+    if (rows.known()) {
+      addRun(table, rows.oldIds()).newIds = rows.newIds();
+    } else {
+      addUnknown(table);
+    }
+  }
+
+  private Run addRun(long table, long[] oldIds) {
+    Run run = new Run(table, oldIds);
+    if (size + oldIds.length > LockClaim.MAX_ITEMS) {
+      addUnknown(table);
+    } else {
+      runs.add(run);
+      size += oldIds.length;
+    }
+    return run;
+  }
+
+  private void addUnknown(long table) {
     if (runs.isEmpty() || runs.getLast().table != table || runs.getLast().oldIds.length > 0) {
       runs.add(new Run(table, new long[0]));
     }
@@ -57,15 +69,12 @@ final class UpdatedRows {
   }
 
   private static RowSuccessors successors(List<Run> runs) {
-    if (runs.stream().anyMatch(run -> run.firstNewId == UNKNOWN)) {
+    if (runs.stream().anyMatch(run -> run.newIds == null)) {
       return RowSuccessors.UNKNOWN;
     }
     return new RowSuccessors(
         runs.stream().flatMapToLong(run -> Arrays.stream(run.oldIds)).toArray(),
-        runs.stream()
-            .flatMapToLong(
-                run -> LongStream.range(run.firstNewId, run.firstNewId + run.oldIds.length))
-            .toArray(),
+        runs.stream().flatMapToLong(run -> Arrays.stream(run.newIds)).toArray(),
         true);
   }
 

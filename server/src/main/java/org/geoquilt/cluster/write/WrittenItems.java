@@ -20,11 +20,15 @@ public final class WrittenItems {
   }
 
   /** The first column has the rows' ids. */
-  public void noteDeleted(Batch deleted) {
-    hasUnlistedRows |= rows.size() + deleted.size() > LockClaim.MAX_ITEMS;
+  void noteDeleted(Batch deleted) {
+    noteDeleted(
+        LongArrayList.wrap(((LongVector) deleted.column(0).flat()).values(), deleted.size()));
+  }
+
+  public void noteDeleted(LongList ids) {
+    hasUnlistedRows |= rows.size() + ids.size() > LockClaim.MAX_ITEMS;
     if (!hasUnlistedRows) {
-      rows.addElements(
-          rows.size(), ((LongVector) deleted.column(0).flat()).values(), 0, deleted.size());
+      rows.addAll(ids);
     }
   }
 

@@ -51,6 +51,10 @@ public final class ChangeExecution {
     this.statement = statement;
     this.checkpoint = checkpoint;
     load = context.transaction().load(verb(statement));
+    // A lone INSERT is the usual load of a feed, which must not depend on the keeper of locks.
+    if (inBlock || !(statement.withoutReturning() instanceof Statement.Insert)) {
+      new TableLocks(context, checkpoint).share(load, statement.table());
+    }
     table = DmlStatements.target(context, statement.table());
     locks = new StatementLocks(context, load, checkpoint);
   }
@@ -134,7 +138,8 @@ public final class ChangeExecution {
     transaction.moveToLatestSnapshot();
     Optional<Snapshot> snapshot = recheck.snapshotWith(transaction.contents());
     long[] untouched = outdated.candidates().orElseThrow().untouched();
-    if (snapshot.isPresent() && load.seesAll(table.id(), untouched, transaction.loadQueries())) {
+    if (snapshot.isPresent()
+        && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
       written = new WrittenItems(table.id());
       count = load.recording(written, prepareWrite(change, narrowed.get(), snapshot, returning));
       isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;

@@ -42,6 +42,10 @@ public final class DmlStatements {
     this.checkpoint = checkpoint;
   }
 
+  public TableLocks tableLocks() {
+    return new TableLocks(context, checkpoint);
+  }
+
   public StatementResult truncate(Statement.Truncate truncate) {
     context
         .transaction()
@@ -50,10 +54,8 @@ public final class DmlStatements {
             truncate.tables(),
             name -> truncated(name).id(),
             load ->
-                truncate.tables().stream()
-                    .map(this::truncated)
-                    .toList()
-                    .forEach(new StatementLocks(context, load, checkpoint)::lockAllRows));
+                tableLocks()
+                    .exclude(load, () -> truncate.tables().stream().map(this::truncated).toList()));
     if (truncate.restart()) {
       Load load = context.transaction().load("TRUNCATE");
       for (TableName name : truncate.tables()) {
@@ -84,6 +86,7 @@ public final class DmlStatements {
 
   public StatementResult copy(Statement.CopyFrom copy) {
     Load load = context.transaction().load("COPY FROM");
+    tableLocks().share(load, copy.table());
     Table table = target(context, copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(

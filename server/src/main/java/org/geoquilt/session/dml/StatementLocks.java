@@ -1,17 +1,13 @@
 package org.geoquilt.session.dml;
 
-import com.google.common.base.Stopwatch;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.cluster.lock.LockOutcome;
 import org.geoquilt.cluster.write.DuplicateKey;
@@ -21,7 +17,6 @@ import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
 
@@ -65,22 +60,15 @@ final class StatementLocks {
     }
   }
 
-  private final StatementContext context;
   private final Transaction transaction;
   private final Load load;
-  private final Runnable checkpoint;
+  private final LockWaiter waiter;
 
   StatementLocks(StatementContext context, Load load, Runnable checkpoint) {
-    this.context = context;
-    this.load = load;
-    this.checkpoint = checkpoint;
-    transaction = context.transaction();
-  }
 
-  /** Waits until no other transaction has changed a row of the table, and keeps it that way. */
-  void lockAllRows(Table table) {
-    LockOutcome.Grant _ = acquire(List.of(LockClaim.ofAllRows(table.id())), List.of());
-    transaction.locks().settle();
+    this.load = load;
+    waiter = new LockWaiter(context, load, checkpoint);
+    transaction = context.transaction();
   }
 
   /**
@@ -92,7 +80,7 @@ final class StatementLocks {
   void finishInsert(WrittenItems written, boolean locksDrawnKeys) {
     checkKeys();
     if (written.hasChosenKeys() || locksDrawnKeys) {
-      LockOutcome.Grant grant = acquire(List.of(written.keys()), List.of());
+      LockOutcome.Grant grant = waiter.acquire(List.of(written.keys()), List.of());
       transaction.locks().settle();
       if (grant instanceof LockOutcome.Changed) {
         load.validateNow(transaction.loadQueries());
@@ -108,7 +96,7 @@ final class StatementLocks {
     List<LockClaim> lasting = new ArrayList<>(List.of(written.rows(), written.keys()));
     List<LockClaim> momentary = new ArrayList<>();
     skipped.ifPresent(rows -> (rows.compared() ? lasting : momentary).add(claimOf(rows)));
-    LockOutcome.Grant grant = acquire(lasting, momentary);
+    LockOutcome.Grant grant = waiter.acquire(lasting, momentary);
     if (transaction.isRepeatable()) {
       if (!areLive(skipped)
           || !(grant instanceof LockOutcome.Unchanged || isValid(skipped.isPresent()))) {
@@ -118,7 +106,8 @@ final class StatementLocks {
       return new Outdated(
           Optional.of(written.rows())
               .filter(rows -> !rows.whole())
-              .map(rows -> Candidates.of(rows.items(), changed)));
+              .map(
+                  rows -> Candidates.of(new LongOpenHashSet(rows.items()).toLongArray(), changed)));
     } else if (grant instanceof LockOutcome.Uncertain
         && !(areLive(skipped) && isValid(skipped.isPresent()))) {
       return new Outdated(Optional.empty());
@@ -174,7 +163,8 @@ final class StatementLocks {
     for (int vanished = 0; found.isPresent(); vanished++) {
       DuplicateKey duplicate = found.get();
       LockOutcome.Grant grant =
-          acquire(List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
+          waiter.acquire(
+              List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
       if (grant instanceof LockOutcome.Unchanged
           || vanished == MAX_VANISHED_DUPLICATES
           || load.areLive(duplicate.table(), duplicate.storedRows(), queries)) {
@@ -195,39 +185,5 @@ final class StatementLocks {
         "could not serialize access: another transaction has changed the same row",
         "Nothing was changed. Run the transaction again.",
         null);
-  }
-
-  /** Nobody else can write to a temporary table, or to one that this transaction has created. */
-  private List<LockClaim> contested(List<LockClaim> claims) {
-    Snapshot base = load.base();
-    return claims.stream()
-        .filter(
-            claim ->
-                base.table(claim.space().table())
-                    .filter(table -> !base.namespace().isTemporary(table))
-                    .isPresent())
-        .toList();
-  }
-
-  private LockOutcome.Grant acquire(List<LockClaim> lasting, List<LockClaim> momentary) {
-    Duration timeout = transaction.lockTimeout();
-    Stopwatch waited = Stopwatch.createStarted();
-    Backend backend = context.backend();
-    Runnable whileWaiting =
-        () -> {
-          backend.setWaitsForLock(true);
-          checkpoint.run();
-          if (timeout.isPositive() && waited.elapsed().compareTo(timeout) >= 0) {
-            throw new SqlException(
-                SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-          }
-        };
-    try {
-      return transaction
-          .locks()
-          .acquire(contested(lasting), contested(momentary), load.base().version(), whileWaiting);
-    } finally {
-      backend.setWaitsForLock(false);
-    }
   }
 }

@@ -1,6 +1,10 @@
 package org.geoquilt.session.dml;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +20,12 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.cluster.lock.LockClaim;
+import org.geoquilt.cluster.lock.RowSuccessors;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.ParallelWrite;
 import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -77,6 +83,9 @@ final class WriteExecution {
 
   /** How many row ids each worker is given. */
   private long idRange;
+
+  /** How the workers have numbered the new rows of the last attempt, or null. */
+  private RowIds lastIds;
 
   WriteExecution(StatementContext context, Load load, RowChanges changes, Runnable checkpoint) {
     this(context, load, changes, Optional.empty(), checkpoint);
@@ -148,24 +157,41 @@ final class WriteExecution {
   }
 
   /**
-   * The workers do not say which rows they have deleted, so a query finds those to lock, unless it
-   * might find others.
+   * The workers do not say which rows they have deleted, so a query finds those to lock. If it
+   * might find others, they must be as many, and all be gone.
    */
   private void recordDeleted(long count) {
     if (!changes.removes() || count == 0) {
       return;
-    } else if (changes.adds()) {
-      load.noteUpdateByWorkers(changes.table().id());
     }
-    if (count <= LockClaim.MAX_ITEMS && Determinism.isRepeatable(changes.selection())) {
+    long table = changes.table().id();
+    LongSet found = new LongOpenHashSet();
+    if (count <= LockClaim.MAX_ITEMS && Determinism.isDeterministic(changes.selection())) {
       Plan ids =
           new Project(
               changes.plan(), List.of(PlanBuilder.columns(changes.plan()).get(changes.oldId())));
       drain(
           Optimizer.plan(ids, request.snapshot()),
-          rows -> load.recorded().ifPresent(items -> items.noteDeleted(rows)));
-    } else {
-      load.recorded().ifPresent(WrittenItems::noteUnlistedRows);
+          rows ->
+              found.addAll(
+                  LongArrayList.wrap(((LongVector) rows.column(0).flat()).values(), rows.size())));
+    }
+    long[] deleted = found.toLongArray();
+    boolean areKnown =
+        deleted.length == count
+            && (Determinism.isRepeatable(changes.selection())
+                || load.countSeen(table, deleted, context.transaction().loadQueries()) == 0);
+    load.recorded()
+        .ifPresent(
+            areKnown
+                ? items -> items.noteDeleted(LongList.of(deleted))
+                : WrittenItems::noteUnlistedRows);
+    if (changes.adds()) {
+      load.noteUpdateByWorkers(
+          table,
+          areKnown && lastIds instanceof RowIds.Shifted shift
+              ? new RowSuccessors(deleted, shift.of(deleted), true)
+              : RowSuccessors.UNKNOWN);
     }
   }
 
@@ -285,7 +311,8 @@ final class WriteExecution {
 
   private OptionalLong attempt(Route route) {
     try (ParallelWrite write = load.beginParallelWrite(changes.table().id(), route.rowIds)) {
-      Optional<RowIds> ids = Optional.ofNullable(route.ids.apply(write.firstRowId()));
+      lastIds = route.ids.apply(write.firstRowId());
+      Optional<RowIds> ids = Optional.ofNullable(lastIds);
       Optional<TableWrite.Additions> additions =
           ids.map(
               each ->

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * each statement pins the latest snapshot, on top of which the load then puts its changes; while it
  * only reads, it holds nothing between statements. Under REPEATABLE READ the first snapshot stays.
  *
- * <p>Only rows are locked. Where PostgreSQL would wait for a table, the later of two transactions
- * fails with 40001. None removes rows that it has not seen.
+ * <p>Lone inserts take no table lock, and any lock can be lost. So it fails with 40001 rather than
+ * remove rows that it has not seen.
  */
 public final class Transaction implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);

@@ -42,6 +42,11 @@ final class CurrentRights implements StatementRights.Source {
     return role.equals(sessionRole) ? access.authorityAs(role, roles) : roles.authorityOf(role);
   }
 
+  /** Says that the statement has moved to a later snapshot before it was planned. */
+  void forgetStates() {
+    states = null;
+  }
+
   @Override
   public Optional<CommittedStates> states() {
     if (states == null && transaction.pin().isPresent()) {

@@ -101,6 +101,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
    */
   private final TimeTravel timeTravel;
 
+  private final CurrentRights currentRights;
   private StatementRights rights;
 
   public StatementContext(
@@ -142,12 +143,21 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         new StatementQueries(this, statement, services, settings, cancellation, signals, config);
     timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
     transaction.beginStatement(statement);
+    currentRights = new CurrentRights(transaction);
     rights = rightsOf(transaction.access().role());
     transaction.access().require(rights);
   }
 
   private StatementRights rightsOf(String role) {
-    return new StatementRights(role, new CurrentRights(transaction));
+    return new StatementRights(role, currentRights);
+  }
+
+  /**
+   * Lets a statement that has waited for its table begin with the latest definitions and rights.
+   */
+  public void beginAtLatestSnapshot() {
+    transaction.moveToLatestSnapshot();
+    currentRights.forgetStates();
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.data.type.Column;
@@ -192,7 +193,8 @@ class ControllerTest {
   void aTransactionReadsItsOwnRowsBesidePartsThatDidNotMove() throws SQLException {
     String dots =
         "SELECT ST_MakePoint(8 + n % 40 * 0.1, 49 + n / 40 * 0.1) g FROM generate_series(1, 800) n";
-    try (SqlClient open = new SqlClient(cluster.connect());
+    try (ForgetfulKeeper _ = ForgetfulKeeper.takeOver(cluster);
+        SqlClient open = new SqlClient(cluster.connect());
         SqlClient other = new SqlClient(cluster.connect())) {
       other.run("CREATE TABLE dots AS " + dots);
       open.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO dots " + dots);

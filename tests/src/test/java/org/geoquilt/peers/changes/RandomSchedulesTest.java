@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class RandomSchedulesTest {
   private static final int STEPS = 200;
   private static final String ERROR = "ERROR ";
+  private static final String CREATE = "CREATE TABLE t (id int PRIMARY KEY, n int)";
   private static final String ROWS = "SELECT id || ':' || n FROM t ORDER BY id";
 
   private final List<String> log = new ArrayList<>();
@@ -40,8 +41,22 @@ class RandomSchedulesTest {
   /** The client whose statement waits, or null. */
   private Client waiter;
 
+  private boolean withDefinitions;
+
   @Test
   void testSchedulesEndAsOnPostgres() throws Exception {
+    playAll();
+    assertThat(tally).contains("waited", ERROR + "40P01", ERROR + "40001", ERROR + "23505");
+  }
+
+  @Test
+  void testSchedulesWithDefinitionsEndAsOnPostgres() throws Exception {
+    withDefinitions = true;
+    playAll();
+    assertThat(tally).contains("waited", ERROR + "40P01", ERROR + "55P03");
+  }
+
+  private void playAll() throws Exception {
     try (TestCluster cluster = new TestCluster(2, 2);
         Postgis postgis = new Postgis()) {
       List<Client> clients = new ArrayList<>();
@@ -55,7 +70,6 @@ class RandomSchedulesTest {
       }
     }
     System.out.println(tally);
-    assertThat(tally).contains("waited", ERROR + "40P01", ERROR + "40001", ERROR + "23505");
   }
 
   private void play(long seed, List<Client> clients) throws Exception {
@@ -63,7 +77,7 @@ class RandomSchedulesTest {
     log.clear();
     log.add("seed " + seed);
     observer.send("DROP TABLE IF EXISTS t");
-    observer.send("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    observer.send(CREATE);
     for (int step = 0; step < STEPS; step++) {
       Client client = clients.get(random.nextInt(clients.size()));
       if (!client.equals(waiter)) {
@@ -97,6 +111,24 @@ class RandomSchedulesTest {
       case 5, 6 -> "UPDATE t SET n = n + 1" + where;
       case 7 -> "DELETE FROM t" + where;
       default -> ROWS;
+    };
+  }
+
+  /**
+   * Queries and lone inserts take no table lock in Geoquilt, so definitions take their place. None
+   * changes a type, which fails a waiting statement whose result has been described.
+   */
+  private String orDefinition(String drawn, int value, boolean inBlock) {
+    boolean isLoneInsert = !inBlock && drawn.startsWith("INSERT") && !drawn.contains("CONFLICT");
+    if (!withDefinitions || !(drawn.equals(ROWS) || isLoneInsert)) {
+      return drawn;
+    }
+    return switch (random.nextInt(5)) {
+      case 0 -> "TRUNCATE TABLE t";
+      case 1 -> "ALTER TABLE t ALTER n TYPE int USING n + 1";
+      case 2 -> "ALTER TABLE t ADD c%d int DEFAULT %<d".formatted(value);
+      case 3 -> "ALTER TABLE t ADD CHECK (n %% 7 <> %d)".formatted(value % 7);
+      default -> "DROP TABLE t; " + CREATE;
     };
   }
 
@@ -157,7 +189,8 @@ class RandomSchedulesTest {
       int choice = random.nextInt(16);
       if (!inBlock && choice < 10) {
         inBlock = true;
-        repeatable = choice < 3;
+        // Geoquilt answers 40001 where a table is altered after such a snapshot.
+        repeatable = choice < 3 && !withDefinitions;
         send(repeatable ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN");
       } else if (choice < 3) {
         end(choice == 0 ? "ROLLBACK" : "COMMIT");
@@ -167,7 +200,7 @@ class RandomSchedulesTest {
       } else if (choice == 4 && hasSavepoint) {
         send("ROLLBACK TO s");
       } else {
-        send(drawStatement(value, inBlock, inBlock && repeatable));
+        send(orDefinition(drawStatement(value, inBlock, inBlock && repeatable), value, inBlock));
       }
     }
 
@@ -179,7 +212,7 @@ class RandomSchedulesTest {
 
     void send(String sql) throws Exception {
       log.add(number + ": " + sql);
-      boolean writes = sql.contains("RETURNING");
+      boolean writes = sql.contains("RETURNING") || sql.contains("TABLE");
       if (writes && waiter != null) {
         sendImpatiently(sql);
       } else {
