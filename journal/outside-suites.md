@@ -37,6 +37,8 @@ beyond a range from 1e30 down to -7. Both look like its bugs.
 
 ## Details as of release 0.3
 
+Some of these [have been mended since](bugs/small-sql-differences.md).
+
 ### Known differences
 
 Queries
