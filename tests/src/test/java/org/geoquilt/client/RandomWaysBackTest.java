@@ -1,8 +1,10 @@
 package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,19 +15,31 @@ import java.util.stream.Stream;
 import org.geoquilt.TestSize;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Takes random catalogs through each way back, and compares their definitions, sequences, rows and
- * what each role can read.
+ * Takes random catalogs through each way back, and compares their definitions, sequences, rows,
+ * labels, producers and what each role can read.
  */
 @Tag("slow")
 class RandomWaysBackTest extends RestoreFixture {
   private static final List<String> TABLES = List.of("s.a", "s.b");
   private static final List<String> ROLES = List.of("ann", "bob", "team");
+
+  private static final List<String> USERS = List.of("ann", "bob");
+  private static final List<String> LABELS =
+      List.of(
+          "day 1",
+          "day 2",
+          "producer:a:1",
+          "producer:a:2",
+          "producer:a:3",
+          "producer:b:1",
+          "producer:b:2");
 
   /** In a template, $ stands for a table, # for a new number and @ for a role. */
   private static final List<String> DEFINITIONS =
@@ -78,7 +92,9 @@ class RandomWaysBackTest extends RestoreFixture {
 
   @BeforeAll
   static void createRoles() throws SQLException {
-    sql.run("CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE team; GRANT team TO ann");
+    sql.run(
+        "CREATE USER ann PASSWORD 'secret'; CREATE USER bob PASSWORD 'secret';"
+            + " CREATE ROLE team; GRANT team TO ann");
   }
 
   static IntStream seeds() {
@@ -129,9 +145,7 @@ class RandomWaysBackTest extends RestoreFixture {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void testEveryWayBackGivesWhatThereWas(int seed) throws Exception {
+  private void createTables(int seed) throws SQLException {
     random = new Random(seed);
     sql.run(
         "CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO team, bob; CREATE SEQUENCE s.shared;"
@@ -147,7 +161,12 @@ class RandomWaysBackTest extends RestoreFixture {
         run(RIGHTS, table);
       }
     }
+  }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void testEveryWayBackGivesWhatThereWas(int seed) throws Exception {
+    createTables(seed);
     List<String> ofTables = state();
     String version = sql.run("TABLE system.snapshot").getFirst();
     for (String table : TABLES) {
@@ -178,5 +197,103 @@ class RandomWaysBackTest extends RestoreFixture {
             all.stream()
                 .filter(line -> !line.startsWith("rights|") && !sight.contains(line))
                 .toList());
+  }
+
+  /** Returns the SQLSTATE of a load, or "stored". */
+  private static String load(String user, String label, String ending) throws SQLException {
+    try (SqlClient feed =
+        new SqlClient(
+            DriverManager.getConnection(cluster.url(1) + "&user=" + user + "&password=secret"))) {
+      try {
+        feed.run(
+            "SET geoquilt.load_label = '%s'; BEGIN; INSERT INTO s.feed VALUES (1); %s"
+                .formatted(label, ending));
+        return "stored";
+      } catch (SQLException refusal) {
+        return refusal.getSQLState();
+      }
+    }
+  }
+
+  private String pick(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private static void forgetProducer(String name) throws SQLException {
+    sql.run("CALL system.forget_producer('" + name + "')");
+  }
+
+  /** Many of the loads are refused, since their label is taken or out of turn. */
+  private void loadAtRandom() throws SQLException {
+    sql.run("CREATE TABLE s.feed (id int); GRANT INSERT ON s.feed TO PUBLIC");
+    for (int step = 0; step < 40; step++) {
+      load(pick(USERS), pick(LABELS), "COMMIT");
+      List<String> producers = sql.run("SELECT name FROM system.producers");
+      if (!producers.isEmpty() && random.nextInt(15) == 0) {
+        forgetProducer(pick(producers));
+      }
+    }
+  }
+
+  /** Adds what is listed of labels and producers, and what each user is told of each label. */
+  private static List<String> stateWithLabels() throws SQLException {
+    List<String> lines = new ArrayList<>(state());
+    lines.addAll(sql.run("TABLE system.producers"));
+    lines.addAll(
+        sql.run(
+            "SELECT label, rows, user_name, tables FROM system.loads WHERE label LIKE 'day%' AND state = 'committed' ORDER BY 1"));
+    for (String user : USERS) {
+      for (String label : LABELS) {
+        lines.add(user + " " + label + " " + load(user, label, "ROLLBACK"));
+      }
+    }
+    return lines;
+  }
+
+  private static void loseTablesAndLabels() throws SQLException {
+    sql.run("DROP SCHEMA IF EXISTS s CASCADE");
+    sql.run("CALL system.forget_labels(1000000000)");
+    for (String producer : sql.run("SELECT name FROM system.producers")) {
+      forgetProducer(producer);
+    }
+  }
+
+  /** Returns at how many points the restore could have been cut off. */
+  private int restoreUntil(int cut) throws Exception {
+    try (Connection real = cluster.connect()) {
+      CutConnection link = new CutConnection(real, cut);
+      new Restore(link.connection(), backup).run();
+      return link.points();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void testInterruptedAndRepeatedRestoresGiveWhatThereWas(int seed) throws Exception {
+    loseTablesAndLabels();
+    createTables(100 + seed);
+    run(VIEWS, "s.a");
+    loadAtRandom();
+    List<String> all = stateWithLabels();
+    trip.backUp(backup);
+    loseTablesAndLabels();
+    int points = restoreUntil(-1);
+    assertThat(stateWithLabels()).as("one restore").containsExactlyElementsOf(all);
+
+    loseTablesAndLabels();
+    // The last two points lie before and after the commit.
+    for (int cut : List.of(random.nextInt(points - 2), points - 2, random.nextInt(points - 2))) {
+      assertThatThrownBy(() -> restoreUntil(cut)).isInstanceOf(SQLException.class);
+      assertThat(relations()).as("cut at %d", cut).isEmpty();
+      assertThat(
+              sql.run(
+                  "SELECT name FROM system.producers UNION ALL SELECT label FROM system.loads WHERE label LIKE 'day%' AND state = 'committed'"))
+          .as("cut at %d", cut)
+          .isEmpty();
+    }
+    assertThatThrownBy(() -> restoreUntil(points - 1)).hasMessageContaining("was cut");
+    assertThatThrownBy(() -> restoreUntil(-1)).hasMessageContaining("already exists");
+
+    assertThat(stateWithLabels()).as("after five attempts").containsExactlyElementsOf(all);
   }
 }
