@@ -1,13 +1,17 @@
 package org.geoquilt.metadata;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.ReferentialIntegrity;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
@@ -23,8 +27,31 @@ record CatalogCommitter(
     DefinitionQuota definitions,
     UserStore users,
     Members members) {
+  private static final Duration LONGEST_RACE = Duration.ofMinutes(2);
+
+  /** A lost race for the head is no conflict, so the attempts go on while others commit. */
+  private <T> T retry(Supplier<Optional<T>> attempt) {
+    long deadline = System.nanoTime() + LONGEST_RACE.toNanos();
+    for (long seen = -1; System.nanoTime() - deadline < 0; ) {
+      Optional<T> result = CatalogEntries.tryRepeatedly(attempt);
+      if (result.isPresent()) {
+        return result.get();
+      }
+      long head = versions.head().value().getVersion();
+      if (head == seen) {
+        throw CatalogEntries.tooManyAttempts();
+      }
+      seen = head;
+    }
+    throw new SqlException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "other transactions kept committing first for " + LONGEST_RACE.toMinutes() + " minutes",
+        "Nothing was changed. Try again later.",
+        null);
+  }
+
   Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
-    return CatalogEntries.retry(
+    return retry(
         () -> {
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           Snapshot base = versions.load(head.value()).snapshot();
@@ -41,7 +68,7 @@ record CatalogCommitter(
 
   LoadRecord commit(Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
     long deadline = CatalogSpace.deadline();
-    return CatalogEntries.retry(
+    return retry(
         () -> {
           // In this order, so that nothing is decided on a head that already has the label's load.
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
@@ -62,7 +89,7 @@ record CatalogCommitter(
   long commitEpoch(
       Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
     long deadline = CatalogSpace.deadline();
-    return CatalogEntries.retry(
+    return retry(
             () -> {
               CatalogEntries.Read<CatalogProto.Root> head = versions.head();
               Snapshot base = versions.load(head.value()).snapshot();

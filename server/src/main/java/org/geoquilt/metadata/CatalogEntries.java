@@ -183,15 +183,24 @@ record CatalogEntries(MetadataStore store) {
 
   /** Repeats an attempt that other writers may get in the way of, until it has a result. */
   static <T> T retry(Supplier<Optional<T>> attempt) {
+    return tryRepeatedly(attempt).orElseThrow(CatalogEntries::tooManyAttempts);
+  }
+
+  /** Does the same, but returns nothing once it has made all its attempts. */
+  static <T> Optional<T> tryRepeatedly(Supplier<Optional<T>> attempt) {
     for (int failed = 0; failed < MAX_ATTEMPTS; failed++) {
       Optional<T> result = attempt.get();
       if (result.isPresent()) {
-        return result.get();
+        return result;
       } else if (failed >= ATTEMPTS_WITHOUT_PAUSE) {
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(LONGEST_PAUSE.toNanos()));
       }
     }
-    throw new SqlException(
+    return Optional.empty();
+  }
+
+  static SqlException tooManyAttempts() {
+    return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "other writers changed the catalog first, " + MAX_ATTEMPTS + " times in a row",
         "Nothing was changed. Try again.",

@@ -1,0 +1,15 @@
+# An append got 40001 for losing races
+
+**Found by** the review of 7e613a31, by reading.
+
+**How it showed.** Only in a unit test. A commit that lost 300 races for the catalog's head failed with 40001, though it conflicted with nothing.
+
+**Cause.** Commits shared the limit of all retries in the catalog.
+
+**Fix.** A commit goes on for as long as the head moves. After five lost races it already makes other loads wait for it. After two minutes it fails with 53000, which means "too busy".
+
+**Left.** A load whose keys must be searched again 100 times, though the others wait for it, still gets 40001.
+
+**Test.** `CatalogCommitterTest`. Without the fix it got 40001.
+
+**Cost.** None.
