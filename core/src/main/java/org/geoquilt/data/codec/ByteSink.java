@@ -29,7 +29,9 @@ final class ByteSink {
       if (needed > MAX_BYTES) {
         throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB");
       }
-      int capacity = Math.clamp(2L * buffer.capacity(), (int) needed, MAX_BYTES);
+      // Without some slack, the first byte after a huge value would double the buffer.
+      int capacity =
+          (int) Math.min(Math.max(2L * buffer.capacity(), needed + needed / 16), MAX_BYTES);
       HeapGuard.require(capacity);
       buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }

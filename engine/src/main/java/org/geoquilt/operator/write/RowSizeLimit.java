@@ -1,16 +1,20 @@
 package org.geoquilt.operator.write;
 
 import com.google.common.base.CharMatcher;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 
 /**
  * Refuses a row that could be stored, but not backed up or restored. On its way through COPY a row
@@ -25,8 +29,12 @@ final class RowSizeLimit {
   /** No character takes more than a backslash in an array, which is doubled twice. */
   private static final int MOST_BYTES_A_CHARACTER = 4;
 
-  private static final int VERTEX_BYTES = 2 * Double.BYTES;
-  private static final int OTHER_BYTES = 8;
+  /** Each part of a shape has a header, even if it is empty. */
+  private static final int PART_BYTES = 9;
+
+  /** This covers the text of a timestamp or a floating-point number, and its box in an array. */
+  private static final int OTHER_BYTES = 24;
+
   private static final CharMatcher ESCAPED = CharMatcher.anyOf("\\\b\f\n\r\t\013");
 
   private RowSizeLimit() {}
@@ -75,10 +83,26 @@ final class RowSizeLimit {
   private static long bytes(Object value, ToLongFunction<String> ofText) {
     return switch (value) {
       case String text -> ofText.applyAsLong(text);
-      case Geometry shape -> (long) VERTEX_BYTES * shape.getNumPoints();
+      case Geometry shape -> bytes(shape);
+      case BigDecimal number -> number.precision() + Math.abs((long) number.scale());
       case byte[] binary -> 2L * binary.length;
       case List<?> array -> array.stream().mapToLong(element -> 1 + bytes(element, ofText)).sum();
       case null, default -> OTHER_BYTES;
     };
+  }
+
+  private static long bytes(Geometry shape) {
+    if (shape instanceof GeometryCollection) {
+      return PART_BYTES
+          + IntStream.range(0, shape.getNumGeometries())
+              .mapToLong(part -> bytes(shape.getGeometryN(part)))
+              .sum();
+    }
+    Coordinate first = shape.getCoordinate();
+    int dimensions =
+        first == null
+            ? 0
+            : 2 + (Double.isNaN(first.getZ()) ? 0 : 1) + (Double.isNaN(first.getM()) ? 0 : 1);
+    return PART_BYTES + (long) Double.BYTES * dimensions * shape.getNumPoints();
   }
 }

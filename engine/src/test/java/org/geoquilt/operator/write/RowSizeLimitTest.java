@@ -3,6 +3,7 @@ package org.geoquilt.operator.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -42,5 +43,20 @@ class RowSizeLimitTest {
         .isInstanceOfSatisfying(
             SqlException.class,
             error -> assertThat(error.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+  }
+
+  @Test
+  void testNumbersInAnArrayAreMeasuredByTheirDigits() {
+    List<Column> columns = List.of(new Column("c", Type.NUMERIC_ARRAY, List.of(), false));
+    ConstraintChecker checker =
+        new ConstraintChecker(new RowConstraints("numbers", columns, Map.of(), List.of()));
+    for (String number : List.of("1e2000", "1e-2000")) {
+      List<BigDecimal> array = Collections.nCopies(MOST_MEBIBYTES * 1024, new BigDecimal(number));
+      assertThatThrownBy(
+              () ->
+                  checker.finish(
+                      new Batch(1, List.of(Vector.constant(Type.NUMERIC_ARRAY, array, 1)))))
+          .hasMessageContaining("is longer than");
+    }
   }
 }

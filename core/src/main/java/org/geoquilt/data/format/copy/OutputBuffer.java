@@ -120,7 +120,8 @@ public final class OutputBuffer {
 
   private void reserve(int count) {
     if (count > bytes.length - size) {
-      int capacity = Math.max(Math.addExact(size, count), bytes.length * 2);
+      // Without some slack, the first byte after a huge value would double the array.
+      int capacity = Math.max(Math.toIntExact((long) size + count + count / 16), bytes.length * 2);
       HeapGuard.require(capacity);
       bytes = Arrays.copyOf(bytes, capacity);
     }
