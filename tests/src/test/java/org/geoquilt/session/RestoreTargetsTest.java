@@ -72,4 +72,16 @@ class RestoreTargetsTest {
 
     assertThat(history.readAs("ann", "", "TABLE t")).containsExactly("1");
   }
+
+  @Test
+  void testGrantsThatAnotherSchemaGuardedDoNotComeBack() throws SQLException {
+    String version = history.commit("CREATE SCHEMA own; CREATE TABLE t AS SELECT 1 AS id");
+    history.commit(
+        "ALTER TABLE t SET SCHEMA own; GRANT SELECT ON own.t TO PUBLIC",
+        "DROP TABLE own.t",
+        "CALL system.restore_table('t', " + version + ")");
+
+    assertThatThrownBy(() -> history.readAs("ann", "", "TABLE t"))
+        .hasFieldOrPropertyWithValue("SQLState", "42501");
+  }
 }

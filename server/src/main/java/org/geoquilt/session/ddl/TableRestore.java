@@ -191,10 +191,17 @@ public final class TableRestore {
     RestoredDependencies dependencies = dependencies(past);
     Table created = create(source, dependencies.restoreSequences(source, wanted));
     // The policies come last, since their functions may read the table.
-    load.ddl()
-        .redefine(
-            created.withIdentity(
-                created.identity().withProtection(lastProtection(last, created, dependencies))));
+    Protection protection = lastProtection(last, created, dependencies);
+    if (last.schema() != source.schema() && !protection.grants().isEmpty()) {
+      protection = protection.withGrants(List.of());
+      dependencies
+          .editor()
+          .warn(
+              SqlState.WARNING,
+              "the grants of \"%s\" were given in another schema, and are not restored"
+                  .formatted(created.name()));
+    }
+    load.ddl().redefine(created.withIdentity(created.identity().withProtection(protection)));
   }
 
   /** Leaving out one restrictive policy would show more rows, so all go if one cannot be kept. */
