@@ -117,7 +117,10 @@ public final class SequenceCounters {
     return new State(sequence).mark();
   }
 
-  /** Returns the positions from which {@code setval} has gone back, at this version or since. */
+  /**
+   * Returns the positions from which {@code setval} has gone back, at this version or since. The
+   * furthest comes first.
+   */
   public List<SequencePosition> leftSince(Sequence sequence, long version) {
     return new State(sequence)
         .origin.stored().getSetBacksList().stream()

@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,7 +86,10 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             manifest.definitions(), before, selection.equals(RestoreSelection.EVERYTHING));
     boolean mergesSystems = mergesSystems(backup, manifest);
     Set<String> staging = stagingTables(manifest);
-    Set<String> omitted = mergesSystems ? Sets.union(staging, Set.of(SavedSystems.TABLE)) : staging;
+    Set<String> omitted = new HashSet<>(Sets.union(staging, bindings.unchangedFunctions()));
+    if (mergesSystems) {
+      omitted.add(SavedSystems.TABLE);
+    }
     List<Manifest.Definition> relations =
         manifest.definitions().stream()
             .filter(
@@ -103,7 +107,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.setAutoCommit(true);
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
-    List<String> ofRoles = new SavedRoles(connection, manifest.definitions()).restore();
+    // A user whom a cluster in use lacks was probably dropped, and a snapshot needs only an owner.
+    boolean allowsLogins =
+        selection.snapshot().isEmpty()
+            || before.stream().noneMatch(Manifest.Definition::isPlainTable);
+    List<String> ofRoles =
+        new SavedRoles(connection, manifest.definitions(), allowsLogins).restore();
 
     List<String> ofSystems =
         mergesSystems ? new SavedSystems(connection, directory, backup).restore() : List.of();
@@ -112,6 +121,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             .filter(each -> !omitted.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables);
+    if (selection.snapshot().isPresent()) {
+      UnusedSequences.movePastRows(connection, Lists.transform(tables, RowFiles::table));
+    }
     said.addAll(defineRights(manifest, relations, ofSchemas.restored()));
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));

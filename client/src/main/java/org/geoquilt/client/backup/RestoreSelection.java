@@ -128,15 +128,28 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
       String sql =
           backup.definitions().stream()
               .filter(each -> relations.contains(each.name()) && each.sql().startsWith("CREATE "))
+              .filter(each -> !each.isPlainTable())
               .map(Manifest.Definition::sql)
               .collect(Collectors.joining(" "));
       called =
           backup.definitions().stream()
               .filter(each -> !existing.contains(each.name()) && !RELATIONS.contains(each.kind()))
-              .filter(each -> isUsedIn(sql, each))
+              .filter(each -> isUsedIn(sql, each) && hasSchemaOf(sql, each))
               .map(Manifest.Definition::name)
               .toList();
     } while (relations.addAll(called));
+  }
+
+  private static boolean hasSchemaOf(String sql, Manifest.Definition definition) {
+    String schema = ListedName.parse(definition.name()).schema();
+    return schema == null
+        || Pattern.compile(wholeWord(schema.replace("\"", "\"\"")), Pattern.CASE_INSENSITIVE)
+            .matcher(sql)
+            .find();
+  }
+
+  private static String wholeWord(String name) {
+    return "(?<!\\w)" + Pattern.quote(name) + "(?!\\w)";
   }
 
   static boolean isUsedIn(String sql, Manifest.Definition definition) {
@@ -146,7 +159,7 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
           case "function" ->
               "(?<!\\w)" + Pattern.quote(name.replaceFirst("\\([^(]*$", "")) + "\"?\\s*\\(";
           case "sequence" -> "val\\s*\\(\\s*'([^']*\\.)?\"?" + Pattern.quote(name) + "\"?'";
-          case "table", "view", "broken view" -> "(?<!\\w)" + Pattern.quote(name) + "(?!\\w)";
+          case "table", "view", "broken view" -> wholeWord(name);
           default -> null;
         };
     return use != null && Pattern.compile(use, Pattern.CASE_INSENSITIVE).matcher(sql).find();

@@ -63,6 +63,8 @@ final class RestoredBindings {
   /** What the cluster had before the restore, and the backup lacks or defines otherwise. */
   private final Set<String> namesakes;
 
+  private final Set<String> unchangedFunctions;
+
   /** Compares the cluster with all of a backup, before anything of that is restored. */
   RestoredBindings(List<Manifest.Definition> cluster, Manifest backup) {
     saved = Inventory.of(backup.definitions());
@@ -71,6 +73,17 @@ final class RestoredBindings {
     Inventory present = Inventory.of(cluster);
     namesakes =
         Set.copyOf(Sets.filter(present.objects.keySet(), name -> !isAsSaved(name, present)));
+    unchangedFunctions =
+        present
+            .functions()
+            .map(Manifest.Definition::name)
+            .filter(name -> saved.objects.containsKey(name) && !namesakes.contains(name))
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns the backup's functions that the cluster has already, with the same text and owner. */
+  Set<String> unchangedFunctions() {
+    return unchangedFunctions;
   }
 
   /** A table may have been altered since. Releases before 0.3 had no owners, and hid no rows. */

@@ -18,8 +18,11 @@ import org.geoquilt.data.format.Quoting;
 /**
  * Restores the roles that a cluster lacks, with their parameters and memberships. The roles that it
  * has stay as they are, so a restore gives back nothing that has been revoked from one.
+ *
+ * @param allowsLogins whether the users that it creates can log in, if they could before
  */
-record SavedRoles(Connection connection, List<Manifest.Definition> definitions) {
+record SavedRoles(
+    Connection connection, List<Manifest.Definition> definitions, boolean allowsLogins) {
   static final Set<String> KINDS = Set.of("user", "setting", "membership");
 
   /** A transaction can change users only so often. */
@@ -65,7 +68,9 @@ record SavedRoles(Connection connection, List<Manifest.Definition> definitions) 
     List<String> remarks = new ArrayList<>();
     for (Manifest.Definition each : Stream.concat(ofKind("user"), ofKind("setting")).toList()) {
       if (!users.contains(each.name()) && !parameters.contains(parameter(each.sql()))) {
-        missing.computeIfAbsent(each.name(), _ -> new ArrayList<>()).add(each);
+        missing
+            .computeIfAbsent(each.name(), _ -> new ArrayList<>())
+            .add(withAllowedLogin(each, remarks));
       } else if (each.kind().equals("setting") && !settings.contains(each.sql())) {
         remarks.add("Left out, as the cluster has that user or parameter: " + each.sql());
       }
@@ -86,6 +91,19 @@ record SavedRoles(Connection connection, List<Manifest.Definition> definitions) 
     }
     remarks.addAll(commit(missing.values()));
     return remarks;
+  }
+
+  private Manifest.Definition withAllowedLogin(Manifest.Definition saved, List<String> remarks) {
+    String start = "CREATE USER " + Quoting.name(saved.name()) + " ";
+    if (allowsLogins || !saved.sql().startsWith(start + "LOGIN")) {
+      return saved;
+    }
+    remarks.add(
+        "Warning: the cluster lacked the user "
+            + Quoting.name(saved.name())
+            + ", who comes back with NOLOGIN");
+    return new Manifest.Definition(
+        saved.kind(), saved.name(), start + "NO" + saved.sql().substring(start.length()));
   }
 
   private List<String> commit(Collection<List<Manifest.Definition>> roles) throws SQLException {

@@ -82,7 +82,7 @@ public record SchemaDump(
     namespace.functions().stream()
         .filter(function -> function.dependencies().isEmpty())
         .forEach(function -> addFunction(function, namespace, rows));
-    SequenceDump sequences = new SequenceDump(namespace, counters);
+    SequenceDump sequences = new SequenceDump(namespace, counters, snapshot.get().version());
     BiConsumer<Sequence, String> ofSequence =
         (sequence, sql) ->
             rows.add(

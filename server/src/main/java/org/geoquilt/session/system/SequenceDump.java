@@ -18,7 +18,7 @@ import org.geoquilt.sql.planner.SequenceLiterals;
  * The part of a {@link SchemaDump} that concerns sequences. All of them are made before any table,
  * since a default may name any, and an identity column then takes over the one that it names.
  */
-record SequenceDump(Namespace namespace, SequenceCounters counters) {
+record SequenceDump(Namespace namespace, SequenceCounters counters, long version) {
   private List<Sequence> lasting() {
     return namespace.sequences().stream().filter(each -> !namespace.isTemporary(each)).toList();
   }
@@ -30,6 +30,7 @@ record SequenceDump(Namespace namespace, SequenceCounters counters) {
     for (int at = 0; at < sequences.size(); at++) {
       Sequence sequence = sequences.get(at);
       SequenceOptions options = sequence.options();
+      SequencePosition position = furthestSinceVersion(sequence, positions.get(at));
       statements.accept(
           sequence,
           "CREATE SEQUENCE %s AS %s START WITH %d INCREMENT BY %d MINVALUE %d MAXVALUE %d CACHE %d %s"
@@ -46,10 +47,16 @@ record SequenceDump(Namespace namespace, SequenceCounters counters) {
           sequence,
           "SELECT setval(%s, %d, %b)"
               .formatted(
-                  Quoting.literal(sql(sequence, namespace)),
-                  positions.get(at).last(),
-                  positions.get(at).called()));
+                  Quoting.literal(sql(sequence, namespace)), position.last(), position.called()));
     }
+  }
+
+  /** A later setval must not take a named snapshot's sequence back behind its rows. */
+  private SequencePosition furthestSinceVersion(Sequence sequence, SequencePosition today) {
+    return counters.leftSince(sequence, version + 1).stream()
+        .findFirst()
+        .filter(left -> !sequence.options().precedes(left.last(), today.last()))
+        .orElse(today);
   }
 
   void afterTables(BiConsumer<Sequence, String> statements) {

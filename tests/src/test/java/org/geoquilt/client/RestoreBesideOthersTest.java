@@ -1,0 +1,124 @@
+package org.geoquilt.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.geoquilt.client.backup.Manifest;
+import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.RestoreSelection;
+import org.junit.jupiter.api.Test;
+
+/** Checks restores of a snapshot or a table into a cluster that has gone on since. */
+class RestoreBesideOthersTest extends RestoreFixture {
+  private void backUpWithSnapshot(String afterSnapshot) throws Exception {
+    sql.run("CALL system.create_snapshot('s')");
+    sql.run(afterSnapshot);
+    trip.backUp(backup);
+    sql.run("CALL system.release_snapshot('s')");
+  }
+
+  private List<String> restore(String snapshot, String... tables) throws Exception {
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add)
+          .run(new RestoreSelection(Optional.ofNullable(snapshot), List.of(tables)));
+    }
+    return remarks;
+  }
+
+  @Test
+  void testFunctionThatIsStillThereStopsNoRestore() throws Exception {
+    sql.run(
+        "CREATE SCHEMA s; CREATE FUNCTION s.one() RETURNS int RETURN 1; CREATE VIEW v AS SELECT s.one()");
+    backUpWithSnapshot("DROP VIEW v");
+    restore("s");
+
+    assertThat(sql.run("TABLE v")).containsExactly("1");
+  }
+
+  @Test
+  void testFunctionWithTheTablesNameIsNotTakenAlong() throws Exception {
+    sql.run("CREATE TABLE nests (n int); CREATE SCHEMA s");
+    sql.run("CREATE FUNCTION s.nests() RETURNS int RETURN 1");
+    trip.backUp(backup);
+    trip.empty();
+    restore(null, "nests");
+
+    assertThat(sql.run("SELECT name FROM system.definitions WHERE kind IN ('schema', 'function')"))
+        .isEmpty();
+  }
+
+  @Test
+  void testSnapshotLetsNoDroppedUserLogInAgain() throws Exception {
+    sql.run("CREATE USER former PASSWORD 'secret' IN ROLE administrator");
+    sql.run("CREATE TABLE t (n int); ALTER TABLE t OWNER TO former");
+    backUpWithSnapshot("DROP TABLE t");
+    sql.run("DROP USER former");
+    sql.run("CREATE TABLE other (n int)");
+
+    assertThat(restore("s")).singleElement().asString().contains("former");
+    assertThat(
+            sql.run(
+                "SELECT rolname, rolcanlogin FROM pg_roles, pg_tables WHERE rolname = tableowner AND tablename = 't'"))
+        .containsExactly("former|f");
+  }
+
+  @Test
+  void testSnapshotGivesNoNumberAgainAfterALaterSetval() throws Exception {
+    sql.run("CREATE TABLE t (id serial, n int); INSERT INTO t (n) VALUES (1), (2), (3)");
+    backUpWithSnapshot("DELETE FROM t; SELECT setval('t_id_seq', 1)");
+    trip.empty();
+    restore("s");
+
+    assertThat(sql.run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("4");
+  }
+
+  /** Release 0.3 saved the sequences of a snapshot's dropped tables as if they were unused. */
+  @Test
+  void testSnapshotWhoseCountersWereLostGivesNoNumberAgain() throws Exception {
+    sql.run(
+        "CREATE TABLE t (id serial, down int GENERATED ALWAYS AS IDENTITY (INCREMENT -1), n int)");
+    sql.run("INSERT INTO t (n) VALUES (1), (2), (3)");
+    backUpWithSnapshot("DROP TABLE t");
+    Manifest whole = Manifest.verified(backup).namedSnapshots().get("s");
+    List<Manifest.Definition> unused =
+        whole.definitions().stream()
+            .map(
+                each ->
+                    new Manifest.Definition(
+                        each.kind(), each.name(), each.sql().replace("3, true)", "1, false)")))
+            .toList();
+    Manifest spoiled = new Manifest(1, "", unused, whole.tables(), List.of());
+    Files.delete(backup.resolve("manifest.json"));
+    new Manifest(
+            2,
+            "",
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of("s", spoiled))
+        .writeTo(backup);
+    restore("s");
+
+    assertThat(sql.run("INSERT INTO t DEFAULT VALUES RETURNING id, down")).containsExactly("4|-4");
+  }
+
+  @Test
+  void testMaterialisedViewOverATableFunctionStaysOne() throws Exception {
+    sql.run("CREATE SCHEMA s; CREATE TABLE s.t AS SELECT 1 AS n");
+    sql.run("CREATE FUNCTION s.f() RETURNS TABLE (n int) LANGUAGE sql AS 'SELECT n FROM s.t'");
+    sql.run("CREATE MATERIALIZED VIEW s.m AS SELECT * FROM s.f()");
+    trip.run(backup);
+    sql.run("INSERT INTO s.t VALUES (2); REFRESH MATERIALIZED VIEW s.m");
+
+    assertThat(sql.run("TABLE s.m")).hasSize(2);
+  }
+}
