@@ -20,15 +20,15 @@ The rule is now that rows go only on a recorded fact, that an order to delete st
 
 | what goes | where | the fact, and why it stays true |
 |---|---|---|
-| Truncated changes | `LayerStore.drop`, `LayerStore.split` | The catalog has a floor at that version, and no kept snapshot reads below it. A floor never falls. A layer is cut in a saved manifest before any of its files goes. |
-| A dropped storage | `LayerStore.dropWholeLayers` | No table has it at a version of the catalog. Only layers that end by that version go, and a later table has none. |
-| Keys that have moved | `LayerStore.keepOnly`, `LayerStore.shrink` | The layout gives them to others, which hold them. This can stop being true, so every move first commits a version that voids all earlier orders. Files go before the manifest, since a full disk needs that; a crash then spoils only what was given up. |
+| Truncated changes | `LayerPruner.drop`, `LayerPruner.split` | The catalog has a floor at that version, and no kept snapshot reads below it. A floor never falls. A layer is cut in a saved manifest before any of its files goes. |
+| A dropped storage | `LayerPruner.dropWholeLayers` | No table has it at a version of the catalog. Only layers that end by that version go, and a later table has none. |
+| Keys that have moved | `LayerPruner.keepOnly`, `LayerPruner.shrink` | The layout gives them to others, which hold them. This can stop being true, so every move first commits a version that voids all earlier orders. Files go before the manifest, since a full disk needs that; a crash then spoils only what was given up. |
 | A load's part | `SegmentService.discard`, `Discard.applyTo`, `SegmentStore.discard` | Its write has ended without a commit, or this worker's layers have its rows, or a quorum's layers had them when the log was trimmed. The worker spares a part that a layer uses, and the controller one that [a version from before an upgrade](bugs/forced-recovery-across-an-upgrade.md) names. |
 | The sources of a merge or a copy | `LayerStore.install`, `LayerCompactor.absorb` | A synced manifest lists a sound layer with the same keys and versions. |
-| A merge that was never listed | `LayerStore.deleteUnused`, `SegmentLayerFiles.rewrite`, `LayerStore.installInMemory`, `LayerStore.forgetTruncated` | Its sources are still there. If the write of the manifest is in doubt, both stay. |
+| A merge that was never listed | `LayerStore.deleteUnused`, `SegmentLayerFiles.rewrite`, `LayerStore.installInMemory`, `LayerPruner.forgetTruncated` | Its sources are still there. If the write of the manifest is in doubt, both stay. |
 | The same, after a crash | `SegmentStore.<init>`, `LayerStore.<init>`, `UnlistedSegments.setAside` | The table's manifest was read and does not list it. Otherwise the file first gets a synced link in `abandoned/`. |
 | Those links | `UnlistedSegments.retry` | Every manifest that waited beside them has been read and taken back. |
-| Changes that a forced recovery gave up | `LayerStore.rewind`, `LayerStore.forgetUnsynced` | The catalog records the fork. The old manifest and its sound files stay in `abandoned/`. |
+| Changes that a forced recovery gave up | `TimelineFollower.rewind`, `TimelineFollower.forgetUnsynced` | The catalog records the fork. The old manifest and its sound files stay in `abandoned/`. |
 | A segment that another replaces | `SegmentStore.publish`, `SegmentStore.replace`, `Salvage.replace` | A synced and checked segment of the same part covers its keys. |
 | A corrupt file | `Salvage.delete`, `SegmentDirectory.deleteQuarantined` | Its part goes for one of these reasons, or all replicas of its keys have reported that they are whole. |
 | A segment in memory that fails a check | `SegmentStore.quarantine` | This is still an inference: its record in the log is released, and the rows are left to the other replicas. It takes damage to the heap. |

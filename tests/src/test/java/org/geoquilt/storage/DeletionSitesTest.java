@@ -23,7 +23,7 @@ class DeletionSitesTest {
               + "|Volume\\.replaceFile|StoredSegment\\.markUnwanted|(Segment)?LayerFiles\\.(delete|save)"
               + "|SegmentStore\\.(delete|deleteUnless|discard|retire)|Salvage\\.delete"
               + "|SegmentDirectory\\.deleteQuarantined|LayerSet\\.replace"
-              + "|LayerStore\\.(shrink|drop|dropWholeLayers|keepOnly)");
+              + "|LayerPruner\\.(shrink|drop|dropWholeLayers|keepOnly)");
 
   @Test
   void testEveryMethodThatDeletesIsListed() throws IOException {

@@ -166,8 +166,8 @@ public final class LayerCompactor {
     try {
       reserve(table, log.version());
       absorb(log, keys);
-      store.splitAtFloor(log);
-      store.forgetTruncated(log);
+      store.pruner().splitAtFloor(log);
+      store.pruner().forgetTruncated(log);
       table.checkpoint = table.checkpoint == null ? order : order.after(table.checkpoint);
       table.settled = false;
       table.changes.forget(0, log.base());

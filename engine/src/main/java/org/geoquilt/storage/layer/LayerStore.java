@@ -1,20 +1,15 @@
 package org.geoquilt.storage.layer;
 
-import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
@@ -26,10 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One worker's layers: which it has, which changes it has heard of, and so what it can answer.
- * {@link LayerCompactor} makes the layers. Thread-safe, and readers never wait for a disk.
+ * {@link LayerCompactor} makes the layers, and {@link LayerPruner} gives them up. Thread-safe, and
+ * readers never wait for a disk.
  *
  * <p>A layer counts as synced only once a manifest lists it, and the files that it replaces are
- * deleted only after that. A key is given up only on the controller's word.
+ * deleted only after that.
  */
 public final class LayerStore {
   private static final Logger LOG = LoggerFactory.getLogger(LayerStore.class);
@@ -39,16 +35,18 @@ public final class LayerStore {
   final LayerSet set;
 
   /** Held while the synced layers change and their manifest is written. */
-  private final ReentrantLock saving = new ReentrantLock();
+  final ReentrantLock saving = new ReentrantLock();
+
+  private final TimelineFollower timelines;
 
   private volatile CatalogView catalog;
-  private volatile Timelines history;
 
   private volatile LongConsumer onChange = _ -> {};
 
   public LayerStore(LayerFiles files, List<LayerManifest> manifests, LongSupplier nanos) {
     this.files = files;
     set = new LayerSet(files, nanos);
+    timelines = new TimelineFollower(set, files, saving);
     for (LayerManifest manifest : manifests) {
       TableLayers table = set.table(manifest.storage());
       table.history = manifest.history();
@@ -64,12 +62,17 @@ public final class LayerStore {
    */
   public void follow(CatalogView view) {
     catalog = view;
-    followHistory(
+    timelines.follow(
+        catalog,
         set.tables().stream()
             .filter(table -> table.history != null)
             .mapToLong(table -> table.history.version())
             .max()
             .orElse(0));
+  }
+
+  public LayerPruner pruner() {
+    return new LayerPruner(this);
   }
 
   /** Sets who is told a storage's id when changes of it become known. It must not wait. */
@@ -174,13 +177,13 @@ public final class LayerStore {
 
   /** Notes a log's changes, unless it is of another history than the layers. */
   boolean learn(ChangeLog log) {
-    if (!isOfThisHistory(log)) {
+    if (!timelines.includes(log)) {
       try {
-        followHistory(Math.max(log.version(), history.version()));
+        timelines.follow(catalog, Math.max(log.version(), timelines.history().version()));
       } catch (SqlException | IllegalStateException e) {
         LOG.warn("table {} is missing here: {}", log.storage(), e.getMessage());
       }
-      if (!isOfThisHistory(log)) {
+      if (!timelines.includes(log)) {
         return false;
       }
     }
@@ -190,15 +193,6 @@ public final class LayerStore {
       onChange.accept(log.storage());
     }
     return true;
-  }
-
-  private boolean isOfThisHistory(ChangeLog log) {
-    Timelines known = history;
-    TableLayers table = set.find(log.storage()).orElse(null);
-    return known == null
-        || (log.timeline() <= known.current()
-            && log.version() <= known.endOf(log.timeline())
-            && (table == null || !table.changes.contradict(log.changes())));
   }
 
   /**
@@ -234,10 +228,10 @@ public final class LayerStore {
     boolean mayBeListed = false;
     saving.lock();
     try {
-      if (log.version() > history.version()) {
-        followHistory(Math.max(log.version(), history.version()));
+      if (log.version() > timelines.history().version()) {
+        timelines.follow(catalog, Math.max(log.version(), timelines.history().version()));
       }
-      if (log.version() > history.version() || !isOfThisHistory(log)) {
+      if (log.version() > timelines.history().version() || !timelines.includes(log)) {
         throw new SqlException(
             SqlState.UNAVAILABLE, "the catalog does not show version " + log.version());
       }
@@ -277,7 +271,7 @@ public final class LayerStore {
   public boolean adopt(LayerManifest manifest) {
     saving.lock();
     try {
-      if (!endBy(manifest.layers(), history.lastSharedVersion(manifest.history()))) {
+      if (!timelines.includes(manifest)) {
         return false;
       }
       List<Layer> added = new ArrayList<>(manifest.layers());
@@ -287,12 +281,6 @@ public final class LayerStore {
     } finally {
       saving.unlock();
     }
-  }
-
-  /** Whether no later change has added rows to the layers, or dropped any. */
-  private static boolean endBy(List<Layer> layers, long version) {
-    return layers.stream()
-        .allMatch(layer -> Math.max(layer.through(), layer.header().oldest()) <= version);
   }
 
   private void saveOrRestore(TableLayers table, List<Layer> next, List<Layer> added) {
@@ -316,7 +304,7 @@ public final class LayerStore {
   void installInMemory(ChangeLog log, Layer added) {
     List<Long> unused = List.of();
     synchronized (set) {
-      if (isOfThisHistory(log)) {
+      if (timelines.includes(log)) {
         TableLayers table = set.table(log.storage());
         List<Layer> next = new ArrayList<>(table.inMemory);
         next.removeIf(old -> old.header().overlaps(added.header()));
@@ -326,22 +314,6 @@ public final class LayerStore {
     }
     unused.forEach(files::delete);
     deleteUnused(added);
-  }
-
-  /**
-   * Gives up the layers in memory that a truncation has left behind. No checkpoint replaces those.
-   */
-  void forgetTruncated(ChangeLog log) {
-    TableLayers table = set.table(log.storage());
-    List<Long> unused = List.of();
-    synchronized (set) {
-      List<Layer> kept =
-          table.inMemory.stream().filter(layer -> layer.from() >= log.floor()).toList();
-      if (kept.size() < table.inMemory.size()) {
-        unused = set.replace(table, table.synced, kept);
-      }
-    }
-    unused.forEach(files::delete);
   }
 
   /** Writes the manifests anew that are damaged or gone. */
@@ -363,166 +335,14 @@ public final class LayerStore {
     }
   }
 
-  private void save(TableLayers table, List<Layer> layers) {
+  void save(TableLayers table, List<Layer> layers) {
+    Timelines history = timelines.history();
     files.save(new LayerManifest(table.storage, history, layers));
     table.history = history;
   }
 
-  /** Gives up a storage's other keys, if the order is still good at the moment when they go. */
-  public void keepOnly(long storage, KeyRanges kept, BooleanSupplier stillGood) {
-    TableLayers table = set.table(storage);
-    if (!table.synced.stream().map(Layer::keys).allMatch(kept::contains)) {
-      long now = set.now();
-      table.keepsSurplusUntil = now + MergePolicy.consolidationDelay(now).toNanos();
-    }
-    shrink(storage, layer -> Stream.of(layer.within(kept)), stillGood);
-  }
-
-  /**
-   * Cuts in two the layers that span a truncation. History keeps the truncated rows, and the later
-   * ones can now be rewritten without them.
-   */
-  void splitAtFloor(ChangeLog log) {
-    split(log.storage(), log.floor(), layer -> layer.header().oldest() <= log.floor());
-  }
-
-  /** Cuts the chosen layers in two at a version. Nothing changes unless the manifest is written. */
-  private void split(long storage, long version, Predicate<Layer> chosen) {
-    Predicate<Layer> spans =
-        chosen.and(layer -> layer.from() < version && version < layer.through());
-    Function<Layer, Stream<Layer>> halves =
-        layer ->
-            spans.test(layer)
-                ? Stream.of(layer.cut(version, layer.through()), layer.cut(0, version))
-                : Stream.of(layer);
-    saving.lock();
-    try {
-      TableLayers table = set.table(storage);
-      if (table.synced.stream().anyMatch(spans)) {
-        List<Layer> next = set.withoutCovered(table.synced.stream().flatMap(halves).toList());
-        save(table, next);
-        List<Long> unused;
-        synchronized (set) {
-          unused = set.replace(table, next, table.inMemory);
-        }
-        unused.forEach(files::delete);
-      }
-    } finally {
-      saving.unlock();
-    }
-  }
-
-  /**
-   * Gives up changes that no snapshot reads any more after a truncation. The span must end at a
-   * floor of the storage, since a layer that reaches beyond it loses its beginning.
-   */
-  public void drop(VersionSpan span, BooleanSupplier stillGood) {
-    // This frees room for the manifest. A file of a layer that is partly needed may go only after
-    // a manifest has the layer in two, or a crash would leave all of it unsound.
-    dropWholeLayers(span, stillGood);
-    if (stillGood.getAsBoolean()) {
-      split(span.storage(), span.through(), layer -> layer.from() >= span.from());
-      dropWholeLayers(span, stillGood);
-    }
-  }
-
-  /**
-   * Gives up the layers that have no version outside the span. A storage that was created after the
-   * span's end loses nothing, since each of its layers ends at one of its changes.
-   */
-  public void dropWholeLayers(VersionSpan span, BooleanSupplier stillGood) {
-    set.table(span.storage()).changes.forget(span.from(), span.through());
-    shrink(
-        span.storage(),
-        layer ->
-            span.from() <= layer.from() && layer.through() <= span.through()
-                ? Stream.empty()
-                : Stream.of(layer),
-        stillGood);
-  }
-
-  private void shrink(
-      long storage, Function<Layer, Stream<Layer>> rest, BooleanSupplier stillGood) {
-    UnaryOperator<List<Layer>> shrunk =
-        layers -> set.withoutCovered(layers.stream().flatMap(rest).toList());
-    saving.lock();
-    try {
-      TableLayers table = set.table(storage);
-      List<Layer> before = table.synced;
-      List<Long> unused = List.of();
-      synchronized (set) {
-        if (stillGood.getAsBoolean()) {
-          unused = set.replace(table, shrunk.apply(table.synced), shrunk.apply(table.inMemory));
-        }
-      }
-      // The files go first, since a full disk may have no room for the manifest until then.
-      unused.forEach(files::delete);
-      if (!table.synced.equals(before)) {
-        save(table, table.synced);
-      }
-      set.removeIfEmpty(table);
-    } finally {
-      saving.unlock();
-    }
-  }
-
-  /**
-   * Reads the catalog's history, and cuts off the changes that it has given up, as pg_rewind does.
-   */
-  private void followHistory(long expectedVersion) {
-    saving.lock();
-    try {
-      Timelines now = catalog.timelines(expectedVersion);
-      if (history != null
-          && !now.supersedes(history)
-          && now.lastSharedVersion(history) < history.version()) {
-        throw new SqlException(
-            SqlState.UNAVAILABLE, "the catalog went back to before version " + history.version());
-      }
-      set.tables().forEach(table -> rewind(table, now));
-      if (history != null && now.supersedes(history)) {
-        synchronized (set) {
-          forgetUnsynced(now);
-        }
-      }
-      history = now;
-    } finally {
-      saving.unlock();
-    }
-  }
-
-  private void rewind(TableLayers table, Timelines now) {
-    long shared = table.synced.isEmpty() ? 0 : now.lastSharedVersion(table.history);
-    if (endBy(table.synced, shared)) {
-      return;
-    }
-    checkState(
-        now.supersedes(table.history), "the catalog went back to before this worker's newest rows");
-    LOG.warn(
-        "the catalog has given up the changes of table {} after version {}", table.storage, shared);
-    files.keepAbandoned(new LayerManifest(table.storage, table.history, table.synced));
-    List<Layer> kept =
-        table.synced.stream()
-            .filter(layer -> layer.from() < shared && layer.header().oldest() <= shared)
-            .map(layer -> layer.cut(0, shared))
-            .toList();
-    files.save(new LayerManifest(table.storage, now, kept));
-    table.history = now;
-    set.replace(table, kept, List.of()).forEach(files::delete);
-  }
-
-  private void forgetUnsynced(Timelines now) {
-
-    for (TableLayers table : set.tables()) {
-      table.changes.forget(0, Long.MAX_VALUE);
-      table.checkpoint = null;
-      set.replace(table, table.synced, List.of()).forEach(files::delete);
-    }
-    history = now;
-    set.generation.incrementAndGet();
-  }
-
   int timeline() {
+    Timelines history = timelines.history();
     return history == null ? 0 : history.current();
   }
 }

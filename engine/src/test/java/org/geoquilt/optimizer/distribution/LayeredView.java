@@ -72,7 +72,7 @@ final class LayeredView {
     KeyRanges stored = held.union(someTiles());
     copyInSteps(stored.intersection(first));
     copyInSteps(stored.minus(first.intersection(someTiles())));
-    taker.layers().keepOnly(table.id, held, () -> true);
+    taker.layers().pruner().keepOnly(table.id, held, () -> true);
     return snapshot;
   }
 

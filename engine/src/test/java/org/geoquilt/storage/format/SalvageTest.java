@@ -56,7 +56,7 @@ class SalvageTest {
     store.scrub(() -> {});
     assertThat(files()).hasSize(2).allMatch(file -> file.toString().endsWith(".corrupt"));
 
-    store.layers().keepOnly(log.storage(), some, () -> true);
+    store.layers().pruner().keepOnly(log.storage(), some, () -> true);
     add(some);
     Path kept = directory.resolve(store.inventory(0).damaged().keySet().iterator().next());
     assertThat(files()).hasSize(2).contains(kept);

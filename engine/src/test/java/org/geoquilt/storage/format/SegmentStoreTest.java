@@ -179,7 +179,7 @@ class SegmentStoreTest {
     TestLayers.checkpoint(store, LOG);
     long bytes = store.bytes();
 
-    store.layers().keepOnly(LOG.storage(), KeyRanges.of(0, keys[5_000]), () -> true);
+    store.layers().pruner().keepOnly(LOG.storage(), KeyRanges.of(0, keys[5_000]), () -> true);
     store.compactor().mergeSynced(() -> {});
 
     assumeFalse(store.compactor().report().shortOfSpace());
@@ -384,7 +384,7 @@ class SegmentStoreTest {
   /** Does what the controller orders when the other keys have moved away. */
   private void keepOnly(KeyRanges kept) {
     TestLayers.checkpoint(store, LOG);
-    store.layers().keepOnly(LOG.storage(), kept, () -> true);
+    store.layers().pruner().keepOnly(LOG.storage(), kept, () -> true);
     store.compactor().mergeLoaded(LOG.storage(), () -> {});
     store.discard(1, 0);
   }

@@ -275,6 +275,7 @@ class LayersTest {
         case 22 ->
             store
                 .layers()
+                .pruner()
                 .keepOnly(TableHistory.STORAGE, KeyRanges.ALL.minus(any(shards)), () -> true);
         default -> {
           history.goBack(random.nextInt(4));
@@ -336,6 +337,7 @@ class LayersTest {
       if (oldest == null) {
         store
             .layers()
+            .pruner()
             .drop(new VersionSpan(TableHistory.STORAGE, 0, horizon.log().floor()), () -> true);
       } else {
         expireSomeHistory();

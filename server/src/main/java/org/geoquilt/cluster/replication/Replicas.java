@@ -67,9 +67,9 @@ public interface Replicas {
 
     /** Carries out what concerns the layers, if the order is still good at each step. */
     public void applyTo(LayerStore layers, BooleanSupplier stillGood) {
-      dropped.forEach(span -> layers.dropWholeLayers(span, stillGood));
-      truncated.forEach(span -> layers.drop(span, stillGood));
-      trimmed.forEach(storage -> layers.keepOnly(storage, kept, stillGood));
+      dropped.forEach(span -> layers.pruner().dropWholeLayers(span, stillGood));
+      truncated.forEach(span -> layers.pruner().drop(span, stillGood));
+      trimmed.forEach(storage -> layers.pruner().keepOnly(storage, kept, stillGood));
     }
 
     /** No version of the catalog will have these parts, so the order is never out of date. */
