@@ -1,6 +1,5 @@
 package org.geoquilt.storage.layer;
 
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

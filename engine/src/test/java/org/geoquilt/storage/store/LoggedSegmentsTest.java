@@ -185,7 +185,7 @@ class LoggedSegmentsTest {
     }
   }
 
-  private static long bytesInMemory(SegmentStore store) {
+  static long bytesInMemory(SegmentStore store) {
     List<StoredSegment> all = store.retainAll();
     all.forEach(StoredSegment::release);
     return all.stream().filter(StoredSegment::isInMemory).mapToLong(StoredSegment::bytes).sum();

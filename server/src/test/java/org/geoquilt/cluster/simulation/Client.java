@@ -86,7 +86,13 @@ final class Client implements LoadPreparation {
 
   /** The same for these values, which are also the label. */
   boolean write(Set<Long> values) {
-    return retry(labelOf(values), snapshot -> attempt(snapshot, values));
+    return retry(labelOf(values), snapshot -> attempt(snapshot, values, world.random().nextInt(6)));
+  }
+
+  /** Writes a few values, and never replaces the table. */
+  void add(boolean deletesSome) {
+    Set<Long> values = drawValues(world.random());
+    retry(labelOf(values), snapshot -> attempt(snapshot, values, deletesSome ? 4 : 0));
   }
 
   /** From now on, it sends each row to the workers as a part of its own. */
@@ -96,6 +102,12 @@ final class Client implements LoadPreparation {
 
   /** Empties the table, in a transaction that may stay open while others append. */
   void truncate() {
+    truncate(
+        () -> world.time().sleep(world.random().nextLong(world.random().nextBoolean() ? 1 : 4000)));
+  }
+
+  /** Does the same, and runs something while the transaction is open. */
+  void truncate(Runnable meanwhile) {
     String label = labelOf(drawValues(world.random()));
     retry(
         label,
@@ -106,7 +118,7 @@ final class Client implements LoadPreparation {
             writes.truncate(snapshot.table(TABLE).orElseThrow().id());
             load =
                 referee.attempted(new Referee.Intent(label, snapshot.version(), Set.of(), removed));
-            world.time().sleep(world.random().nextLong(world.random().nextBoolean() ? 1 : 4000));
+            meanwhile.run();
             referee.acknowledged(label, load, writes.commit(request(label), LoadQueries.NONE));
             referee.count("truncations without a load");
           }
@@ -145,9 +157,10 @@ final class Client implements LoadPreparation {
         : values.toString();
   }
 
-  private void attempt(Snapshot snapshot, Set<Long> values) {
+  /** A kind below 3 only appends, 3 replaces all rows, and a greater one deletes some. */
+  private void attempt(Snapshot snapshot, Set<Long> values, int kind) {
     String label = labelOf(values);
-    int kind = world.random().nextInt(6);
+
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
     try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {

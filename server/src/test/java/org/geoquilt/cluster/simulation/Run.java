@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.SimulatedController;
 import org.geoquilt.cluster.write.SimulatedCommitters;
 
@@ -17,12 +18,14 @@ import org.geoquilt.cluster.write.SimulatedCommitters;
  * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs, and who
  * now and then send the same load at once. Every third seed runs once more with history. Every
  * fourth also runs with writers that reload the table: they may leave it empty, their loads have
- * several parts, and orders to discard may be many seconds late.
+ * several parts, and orders to discard may be many seconds late. Every tenth runs a season, whose
+ * named snapshot must outlast a truncation, purges and moves.
  */
 final class Run {
   private static final int WRITERS = 2;
   private static final int SEEDS_A_HISTORY = 3;
   private static final int SEEDS_A_RELOAD = 4;
+  private static final int SEEDS_A_SEASON = 10;
   private static final int RELOADS_PER_WRITER = 5;
   private static final int FEED_WRITERS = 4;
   private static final int LOADS_PER_WRITER = 3;
@@ -37,6 +40,7 @@ final class Run {
   private Set<Long> lastValues = Set.of(1L);
   private int writing;
   private boolean reloads;
+  private boolean isSeason;
   private Optional<SimulatedHistory> history;
 
   private Run(long seed, boolean feeds) {
@@ -60,6 +64,12 @@ final class Run {
       run.world.workers().forEach(worker -> worker.missChangesWhen(run.world::loses));
       of(seed, run, seed / SEEDS_A_RELOAD % 2 == 0)
           .forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
+    if (seed % SEEDS_A_SEASON == 1) {
+      Run run = new Run(seed, false);
+      run.isSeason = true;
+      run.writing = 1;
+      of(seed, run, false).forEach((what, count) -> counts.merge(what, count, Long::sum));
     }
     return counts;
   }
@@ -90,7 +100,9 @@ final class Run {
     }
     for (int writer = 0; writer < writing; writer++) {
       Client client = newClient();
-      time.spawn(feeds ? () -> feed(client) : reloads ? () -> reload(client) : () -> write(client));
+      Consumer<Client> job =
+          feeds ? this::feed : reloads ? this::reload : isSeason ? this::season : this::write;
+      time.spawn(() -> job.accept(client));
     }
     for (String name : List.of("first", "second")) {
       SimulatedController controller = new SimulatedController(name, world);
@@ -131,6 +143,25 @@ final class Run {
       } else {
         client.write();
       }
+    }
+    writing--;
+  }
+
+  /**
+   * The truncation spares a load that commits while it is open, and that load's rows are purged.
+   */
+  private void season(Client client) {
+    client.add(false);
+    SimulatedHistory kept = new SimulatedHistory(world, true);
+    kept.keepOneSnapshot();
+    time.spawn(kept::run);
+    time.sleep(1000);
+    Client other = newClient();
+    client.truncate(() -> other.add(false));
+    for (int load = 0; load < LOADS_PER_WRITER; load++) {
+      client.add(true);
+      other.maintain();
+      time.sleep(world.random().nextLong(12_000));
     }
     writing--;
   }

@@ -27,6 +27,8 @@ final class SimulatedHistory {
   /** Whether it mostly keeps no version but the named ones. */
   private final boolean isShort;
 
+  private boolean keepsOneSnapshot;
+
   SimulatedHistory(World world, boolean isShort) {
     this.isShort = isShort;
     this.world = world;
@@ -51,6 +53,11 @@ final class SimulatedHistory {
         past.definitions().tables().stream().map(Table::id).collect(Collectors.toSet()));
   }
 
+  /** From now on it keeps no history but one named snapshot, of the version that it finds first. */
+  void keepOneSnapshot() {
+    keepsOneSnapshot = true;
+  }
+
   /** Runs until the run ends. */
   void run() {
     while (true) {
@@ -72,6 +79,11 @@ final class SimulatedHistory {
     long kept = world.random().nextLong(history.oldest(), head.version() + 1);
     if (!world.isStormy()) {
       return History.NONE;
+    } else if (keepsOneSnapshot) {
+      return (history.snapshots().isEmpty()
+              ? history.withSnapshot(new NamedSnapshot("season", head.version(), Instant.EPOCH))
+              : history)
+          .expiring(head.version());
     } else if (isShort && (history.snapshots().size() > 3 || world.random().nextBoolean())) {
       return history.expiring(head.version());
     }
