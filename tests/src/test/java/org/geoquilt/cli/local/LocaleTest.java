@@ -65,6 +65,13 @@ class LocaleTest {
         .contains("1000000 workers");
   }
 
+  /** A full disk is recognised by such a message. */
+  @Test
+  void testMessagesOfTheSystemAreNotTranslated() throws Exception {
+    assertThat(run("LANG=C.UTF-8 LANGUAGE=de bash geoquilt query - --dir none < .", 1))
+        .contains("Is a directory");
+  }
+
   /** Of an unknown command, which is given as a format of printf. */
   private String complaintAbout(String command, String variables) throws Exception {
     return run("%s bash geoquilt \"$(printf '%s')\"".formatted(variables, command), 2);
