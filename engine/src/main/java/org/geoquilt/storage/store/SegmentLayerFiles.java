@@ -192,6 +192,7 @@ final class SegmentLayerFiles implements LayerFiles {
   public void keepAbandoned(LayerManifest manifest) {
     Volume aside = directory.abandoned("version-" + manifest.history().version());
     try (SegmentRefs refs = store.newRefs()) {
+      aside.createDirectories();
       for (Layer layer : manifest.layers()) {
         refs.link(layer.parts(), aside.path(), true);
       }

@@ -253,7 +253,10 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     for (Table table : latest.tables()) {
       ChangeLog log = logs.get(table.log().storage());
       if (log != null && log.version() < table.log().version()) {
-        copied = copied.withTable(table.withCommitted(table.committed().withLog(log)));
+        copied =
+            copied.withTable(
+                table.withCommitted(
+                    table.committed().withLog(log.withAddedColumns(table.log().addedColumns()))));
       }
     }
     return copied;
