@@ -138,7 +138,7 @@ In every other load of the check, the [workers write the rows](parallel-writes.m
 138 queries without any fault did not show it.
 
 The simulation has no queries. For the [exchanges](exchanges.md#details-as-of-release-03), `ExchangesTest` runs random plans while shuffle files are lost and tasks move,
-and `faults/planted/exchanges.sh` plants one bug of each kind for it and `RandomSqlTest`. The check asks five queries that force them, and six more for the spatial exchanges.
+and `faults/planted/tests.sh exchanges` plants one bug of each kind for it and `RandomSqlTest`. The check asks five queries that force them, and six more for the spatial exchanges.
 With `every-piece-reports`, one `worker_stops` episode gave 5 wrong answers. `RandomJoinsTest` forces those exchanges too, and loses their files.
 
 ## Details as of release 0.3
@@ -236,5 +236,5 @@ seed fixes the data and the random choices, but not the interleaving, so a failu
 ### Planted bugs
 
 The patches in `faults/planted` each put one bug into the engine, to show that a check can find it. Apply one with `git apply faults/planted/NAME.patch`,
-and `faults/short` must fail. `faults/planted/simulation.sh` does the same for the seeded simulation of commits and repairs, and `faults/planted/exchanges.sh`
+and `faults/short` must fail. `faults/planted/simulation.sh` does the same for the seeded simulation of commits and repairs, and `faults/planted/tests.sh exchanges`
 for the random tests of the [exchanges](exchanges.md#details-as-of-release-03). The journal has [every run](fault-check-runs.md), with what the failed ones found.

@@ -1,7 +1,12 @@
 #!/usr/bin/env bash
-# Shows that the random tests find bugs in the exchanges: plants each patch in a copy of the last
+# Shows that the random tests find bugs: plants each patch of a folder in a copy of the last
 # commit, and expects a test to fail. Run it from anywhere, with JAVA_HOME set to a JDK 25.
 set -euo pipefail
+case ${1:-} in
+  exchanges) tests='ExchangesTest,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' ;;
+  storage) tests=StoreSimulationTest,RandomAppendsTest ;;
+  *) echo "Usage: $0 exchanges | storage" >&2 && exit 2 ;;
+esac
 cd "$(dirname "$0")/../.."
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
@@ -9,11 +14,11 @@ git clone -q . "$copy"
 cd "$copy"
 survivors=0
 
-for patch in faults/planted/exchanges/*.patch; do
+for patch in faults/planted/"$1"/*.patch; do
   name=$(basename "$patch" .patch)
   git apply "$patch"
   if mvn -q -B -Dquick test -pl tests -am -Dsurefire.failIfNoSpecifiedTests=false \
-    -Dtest='ExchangesTest,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' >log 2>&1; then
+    -Dtest="$tests" >log 2>&1; then
     echo "SURVIVED  $name"
     survivors=$((survivors + 1))
   elif test=$(grep -a -m1 -o 'FAILURE! -- in .*' log); then
