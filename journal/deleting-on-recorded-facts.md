@@ -49,8 +49,10 @@ A repair may also [bring single parts together](bugs/upgrade-cannot-unite-replic
 ## What the simulation sees
 
 Every fourth seed now also runs with writers that leave the table empty and send several parts, with orders that are up to 15 seconds late, and with workers that fail to hear of changes. The earlier runs are unchanged.
-The planted `late-discard-cuts-load`, `quorum-for-each-part` and `merge-across-gap` were caught. A patch that put back [the snapshot that a move left behind](bugs/move-loses-a-snapshot-of-a-truncated-table.md) survived 200 seconds on four cores, even with a history that mostly expires at once, so only `RetiredLogTest` guards that.
-The simulated disks have no columns and no read errors.
+The planted `late-discard-cuts-load`, `quorum-for-each-part` and `merge-across-gap` were caught. A patch that put back [the snapshot that a move left behind](bugs/move-loses-a-snapshot-of-a-truncated-table.md) survived 200 seconds on four cores, even with a history that mostly expires at once. It needs five things in one order, so every tenth seed now plays that order, under random faults and moves.
+
+The simulated disks have no files, columns or read errors. `StoreSimulationTest` therefore takes one real store through those, and through forced recoveries. `RandomAppendsTest` appends tables with added columns beside open transactions.
+`faults/planted/tests.sh storage` plants six bugs for these two.
 
 ## Wrong guesses
 

@@ -14,6 +14,6 @@ No file had all three. Borrowing y by id does not help, since the only file with
 In 27 trials on tables of 6,000 to 60,000 rows, five had left tiles missing whose values all had a copy, and now one does. No mended value was wrong.
 In that one, three of the four files had lost the block with the ids and the x coordinates, and two tiles were lost in any case.
 Between two lost tiles, such a file has no known position to count from. It still has the stored key of every run's first row, so a key that just one row of another file has now serves as that position.
-`PartialSalvageTest` builds this damage on five workers. The 27 trials were not repeated.
+`PartialSalvageTest` builds this damage on five workers. Since the mending by sectors came back, `faults/cases/salvage-leaves-tiles-missing` has repeated 27 such trials, with one flipped bit in every file, and every table came back.
 
 The first response to the failing test was to enlarge its table, without checking the guess behind that. An independent check counted the sound copies, and showed the guess wrong.
