@@ -10,6 +10,7 @@ Each load had two copies, but only A had the table. Had A died then, acknowledge
 
 A replica counts for a load in a tile if it has synced all the load's parts there, and has answered a probe that shows every committed change of that tile.
 Each worker that gets rows is therefore probed, and one that is behind is asked again four times a second. The load waits for the repair for up to 18 s, and then fails with 58000, naming the replicas that are behind.
+If all the tile's replicas answer and their probes show the copy advancing, it waits for up to an hour. The first version lacked that, and so brought back [the refusals while a single worker gets a second](bugs/loads-while-a-second-worker-joins.md), for tables too large to copy in 18 s.
 
 | option | verdict |
 |---|---|
@@ -26,9 +27,9 @@ Two loads that commit at the same moment can thus still each miss another replic
 ## Tests
 
 `ReplicaTallyTest` has a replica with a gap elsewhere in the tile, and a shared tile. The simulation's referee demands two replicas with the load and all that the load's snapshot had.
-Without the fix both unit tests failed, and the simulation failed at seed 1.
+Without the fix both unit tests failed, and the simulation failed at seed 1. `QuorumWriterTest` checks how long a load waits.
 
 ## Cost
 
-- While one replica of a tile is away and another is catching up, loads into that tile wait, and fail after 18 s. So do all loads while a cluster of one worker copies its rows to a second.
+- While one replica of a tile is away and another is catching up, loads into that tile wait, and fail after 18 s. All loads wait while a cluster of one worker copies its rows to a second.
 - A small load's call to a worker now always carries the tables' abridged logs; before, about a third of the calls did. A bulk load makes one more call to those workers. That was not timed.

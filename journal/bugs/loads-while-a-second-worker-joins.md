@@ -6,7 +6,7 @@
 
 **Cause.** A load needs two replicas as soon as there are two workers, but the tiles had one until the move was over.
 
-**Fix.** A move begins by giving each tile with one replica its further ones, still empty (`Cutover.widened`). Loads go to them at once, and the old rows follow as in a repair.
+**Fix.** A move begins by giving each tile with one replica its further ones, still empty (`Cutover.widened`). Loads go to them at once, and the old rows follow as in a repair. Since [only whole replicas count](../whole-replicas.md), such a load waits for that copy.
 Acknowledging after one replica until the move ends lost, since it weakens what "saved" means.
 
 **Test.** `ChangingWorkersTest.oneWorkerTakesLoadsWhileOthersJoinSlowly`, `HealingTest.aSecondWorkerIsAReplicaBeforeItHasAnyRows`.

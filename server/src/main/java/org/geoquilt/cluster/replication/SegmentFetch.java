@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,12 +40,15 @@ final class SegmentFetch {
   private final PeerRoutes peers;
   private final Queue<Replicas.Copy> waiting;
   private final RateLimiter pace;
+  private final LongAdder fetchedBytes;
   private final Map<String, Supplier<Boolean>> reachable = new ConcurrentHashMap<>();
 
   private final boolean throttled;
   private volatile boolean cancelled;
 
-  SegmentFetch(SegmentStore store, PeerRoutes peers, SegmentProtocol.Fetch order) {
+  SegmentFetch(
+      SegmentStore store, PeerRoutes peers, SegmentProtocol.Fetch order, LongAdder fetchedBytes) {
+    this.fetchedBytes = fetchedBytes;
     this.store = store;
     this.peers = peers;
     waiting = new ConcurrentLinkedQueue<>(order.copies());
@@ -217,7 +221,9 @@ final class SegmentFetch {
     if (isAbandoned()) {
       throw new RpcException("the caller", "cancelled", null);
     }
-    pace.acquire(chunk == null ? 1 : Math.max(1, bytes.apply(chunk).length));
+    int length = chunk == null ? 0 : bytes.apply(chunk).length;
+    fetchedBytes.add(length);
+    pace.acquire(Math.max(1, length));
     return chunk;
   }
 }

@@ -30,7 +30,8 @@ public final class SegmentProtocol {
   /** The logs may be abridged. */
   public record Logs(List<ChangeLog> logs) {}
 
-  public record Held(long incarnation, KeyRanges keys) {}
+  /** The bytes are all that the worker has copied from its peers since it started. */
+  public record Held(long incarnation, KeyRanges keys, long fetchedBytes) {}
 
   /** A worker's share of an epoch, as whole segment files, and the probe that goes with it. */
   public record Append(List<Chunk> files, Logs probe) {}

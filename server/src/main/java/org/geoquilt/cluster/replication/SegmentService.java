@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -79,6 +80,7 @@ public final class SegmentService implements AutoCloseable {
   private final PeerRoutes peers;
   private final WarmUpListener warmUp;
   private final BooleanSupplier coresAreBusy;
+  private final LongAdder fetchedBytes = new LongAdder();
   private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
   private final ExecutorService discarders = threads("discard-", DISCARDING_THREADS);
@@ -239,11 +241,12 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private SegmentProtocol.Held probe(SegmentProtocol.Logs logs) {
-    return new SegmentProtocol.Held(store.incarnation(), store.held(logs.logs()));
+    return new SegmentProtocol.Held(
+        store.incarnation(), store.held(logs.logs()), fetchedBytes.sum());
   }
 
   private void copy(SegmentProtocol.Fetch order, IncomingCall<?, EmptyMessage> call) {
-    SegmentFetch fetching = new SegmentFetch(store, peers, order);
+    SegmentFetch fetching = new SegmentFetch(store, peers, order, fetchedBytes);
     call.onCancel(fetching::cancel);
     store
         .disk()

@@ -37,6 +37,8 @@ final class QuorumWriter {
   /** For how long after a request its answer shows that the worker is still there. */
   private static final Duration FRESH = Duration.ofSeconds(1);
 
+  private static final Duration LONGEST_COPY = Duration.ofHours(1);
+
   private final Catalog catalog;
   private final Transport transport;
   private final WritePatience patience;
@@ -141,7 +143,7 @@ final class QuorumWriter {
           && (!awaitsThird || !awaitsShipments() || waited.compareTo(grace) > 0)) {
         return;
       }
-      boolean moved = absorbReports(awaited);
+      boolean moved = absorbReports(awaited) || awaited.filter(this::isBeingCopied).isPresent();
       if (stalled.lasted(!moved).compareTo(patience.stall()) > 0 && awaited.isPresent()) {
         throw tally.refusal(awaited.get(), latest);
       }
@@ -150,6 +152,18 @@ final class QuorumWriter {
         sinceRead.lasted(false);
       }
     }
+  }
+
+  /**
+   * Whether the tile lacks a quorum only until a copy that is under way has ended. That happens
+   * without any fault when a cluster of one worker grows, so it is no reason to refuse a load.
+   */
+  private boolean isBeingCopied(Tile tile) {
+    return transport.nanoTime() - started < LONGEST_COPY.toNanos()
+        && tile.replicas().stream()
+            .map(tally::stateOf)
+            .allMatch(replica -> replica.answers() && replica.failure() == null)
+        && tally.behind(tile).stream().anyMatch(transport::hasFetched);
   }
 
   /** See {@link ReplicaTally#holders}. */

@@ -235,11 +235,14 @@ final class ReplicaTally {
             .filter(Objects::nonNull)
             .toList();
     boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
-    List<String> behind =
-        tile.replicas().stream()
-            .filter(each -> stateOf(each).answers() && !isCurrent(each, tile))
-            .toList();
-    return LoadRefusal.of(tile, failures, reached, behind, latest);
+    return LoadRefusal.of(tile, failures, reached, behind(tile), latest);
+  }
+
+  /** Returns the tile's replicas that have answered, but lack some of its committed rows. */
+  List<String> behind(Tile tile) {
+    return tile.replicas().stream()
+        .filter(each -> stateOf(each).answers() && !isCurrent(each, tile))
+        .toList();
   }
 
   private boolean isCurrent(String worker, Tile tile) {

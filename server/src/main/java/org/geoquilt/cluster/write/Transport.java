@@ -17,6 +17,13 @@ interface Transport extends AutoCloseable {
   /** Whether any segment is being sorted, or has had bytes accepted since the last call. */
   boolean hasProgressed();
 
+  /**
+   * Whether the worker's probes have shown it to copy more rows from its peers since the last call.
+   */
+  default boolean hasFetched(String worker) {
+    return false;
+  }
+
   long nanoTime();
 
   default WritePatience patience() {
