@@ -52,7 +52,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} spends over a quarter of its time collecting garbage"}
       - alert: GeoquiltStatementsFailing
-        expr: sum by (sqlstate) (increase(geoquilt_errors_total{sqlstate=~"58000|53100|53200|XX000"}[10m])) > 0
+        expr: sum by (sqlstate) (increase(geoquilt_errors_total{sqlstate=~"58000|53000|53100|53200|XX000|XX001"}[10m])) > 0
         labels: {severity: ticket}
         annotations: {summary: "statements have failed with {{ $labels.sqlstate }}"}
       - alert: GeoquiltQueriesSlow

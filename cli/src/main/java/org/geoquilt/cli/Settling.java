@@ -45,7 +45,24 @@ record Settling(BenchServer server) {
     } catch (SQLException e) {
       troubles.add(e.getMessage());
     }
+    List<String> silent = silentGateways();
+    if (server.gateways().size() - silent.size() == 1) {
+      troubles.addAll(silent);
+    }
     return troubles;
+  }
+
+  /** Returns a line for each gateway that cannot be reached. Only the client has a list of them. */
+  List<String> silentGateways() {
+    List<String> silent = new ArrayList<>();
+    for (int gateway = 0; gateway < server.gateways().size(); gateway++) {
+      try {
+        server.openOnly(gateway).close();
+      } catch (SQLException _) {
+        silent.add("the gateway " + server.gateways().get(gateway) + " does not answer");
+      }
+    }
+    return silent;
   }
 
   /** Throws, with the reasons, if it has not settled in time. */

@@ -7,9 +7,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -65,7 +67,9 @@ final class StatusCommand implements Callable<Integer> {
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
     }
     TileHealth.of(server).describe().forEach(System.out::println);
-    List<String> troubles = new Settling(server).troubles();
+    Settling settling = new Settling(server);
+    Set<String> troubles = new LinkedHashSet<>(settling.troubles());
+    troubles.addAll(settling.silentGateways());
     System.out.println(
         troubles.isEmpty() ? "All replicas are up to date." : String.join("\n", troubles));
     return troubles.isEmpty();

@@ -15,6 +15,8 @@ public final class GatewayMetrics implements StatementObserver {
           SqlState.UNAVAILABLE,
           SqlState.OUT_OF_MEMORY,
           SqlState.DISK_FULL,
+          SqlState.INSUFFICIENT_RESOURCES,
+          SqlState.DATA_CORRUPTED,
           SqlState.INTERNAL_ERROR);
 
   private final Histogram querySeconds;

@@ -336,7 +336,13 @@ public final class Session implements Backend.Target, AutoCloseable {
    * @return the error to report, which is 23G01 if a retry has met its first attempt's effects
    */
   public SqlException fail(SqlException error) {
-    return Disclosure.censor(control.fail(error), access.authority(), services.catalog()::latest);
+    // Clients tell by 58000 that another try, or another gateway, may succeed.
+    SqlException reported =
+        error.state() == SqlState.IO_ERROR
+            ? new SqlException(SqlState.UNAVAILABLE, error.getMessage(), error.hint(), error)
+            : error;
+    return Disclosure.censor(
+        control.fail(reported), access.authority(), services.catalog()::latest);
   }
 
   private CommitQueries commitQueries() {

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.geoquilt.bench.mix.BenchServer;
+import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,22 @@ class TileHealthTest {
       settling.await(Duration.ofMinutes(3));
 
       assertThat(client.run("SELECT min(healthy_replicas) FROM system.tiles")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void testLastGatewayCannotBeSpared() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(1)) {
+      new Settling(serverOf(cluster)).await(Duration.ofMinutes(3));
+      String dead = "127.0.0.1:" + FreePorts.take(1);
+      BenchServer both =
+          new BenchServer(
+              List.of("127.0.0.1:" + cluster.port(1), dead),
+              "geoquilt",
+              "geoquilt",
+              TestCluster.PASSWORD);
+      assertThat(new Settling(both).troubles())
+          .containsExactly("the gateway " + dead + " does not answer");
     }
   }
 

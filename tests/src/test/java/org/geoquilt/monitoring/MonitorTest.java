@@ -51,7 +51,14 @@ class MonitorTest {
                   .results()
                   .map(MatchResult::group)
                   .toList());
-      assertThat(Files.readString(Path.of("docs/operations.md")))
+      String manual = Files.readString(Path.of("docs/operations.md"));
+      String row =
+          manual.lines().filter(line -> line.contains("StatementsFailing")).findAny().orElseThrow();
+      assertThat(
+              Pattern.compile("\\b[0-9X]{5}(?=:)").matcher(row).results().map(MatchResult::group))
+          .isNotEmpty()
+          .allMatch(code -> alarms.contains(code) && metrics.contains("sqlstate=\"" + code));
+      assertThat(manual)
           .contains(
               Pattern.compile("(?<=alert: Geoquilt)\\w+")
                   .matcher(alarms)

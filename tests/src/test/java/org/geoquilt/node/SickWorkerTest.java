@@ -108,6 +108,14 @@ class SickWorkerTest {
   }
 
   @Test
+  void aGatewayThatCannotWriteGivesTheCodeOfAFault() {
+    cluster.disk("coordinator-1").failWrites("Too many open files");
+    assertFails(
+        "58000",
+        "INSERT INTO t SELECT id, ST_Point(random(), random()) FROM generate_series(1, 40000) id");
+  }
+
+  @Test
   void withAllDisksFullRowsAreStillReadAndDropped() throws SQLException {
     create("spare", 1000);
     long part =

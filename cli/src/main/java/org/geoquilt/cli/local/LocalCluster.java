@@ -193,9 +193,9 @@ public final class LocalCluster {
   }
 
   private void secure(boolean tls) throws IOException {
-    if (processes.running().isEmpty()) {
+    if (processes.running().isEmpty() || keys().usesTls()) {
       keys().issueCertificates(tls);
-    } else if (!keys().usesTls()) {
+    } else {
       throw new IllegalStateException(
           "stop the cluster first: all nodes must "
               + (tls ? "change to TLS" : "begin to authenticate each other")

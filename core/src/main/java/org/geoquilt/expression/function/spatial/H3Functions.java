@@ -170,7 +170,7 @@ public final class H3Functions {
       return H3Core.newInstance();
     } catch (IOException | UnsatisfiedLinkError e) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
+          SqlState.IO_ERROR,
           "the H3 library cannot be loaded: " + e.getMessage(),
           "It is unpacked into java.io.tmpdir, which must allow programs to run.",
           e);
