@@ -11,6 +11,7 @@ import org.geoquilt.metadata.proto.CatalogProto;
  *
  * <p>A deferred lease is stored only when its id or its entry is first needed, or when it has been
  * open for a second or two. Most small loads end before that, and so cost the catalog no write.
+ * Until it has given out an id, nothing depends on it, so it outlives the node's session.
  */
 public final class Lease implements AutoCloseable {
   /**
@@ -25,12 +26,13 @@ public final class Lease implements AutoCloseable {
   private final String label;
 
   /** The node's session with the store when a deferred lease began, or 0 if that is not known. */
-  private final long session;
+  private volatile long session;
 
   private volatile Stored stored;
   private volatile boolean ended;
   private volatile boolean lostCommit;
   private int usedIds;
+  private boolean hasGivenId;
 
   Lease(Leases leases, Stored stored) {
     this(leases, null, 0);
@@ -54,12 +56,36 @@ public final class Lease implements AutoCloseable {
     return stored;
   }
 
-  /** Stores a deferred lease, unless it has ended. It ends with the session in which it began. */
+  /** Returns it as it is stored, for a caller that will rely on its ids. */
+  private synchronized Stored storedForUse() {
+    renewIfUnused();
+    Stored own = stored();
+    hasGivenId = true;
+    return own;
+  }
+
+  /** Its load may have read commits that a forced recovery has lost, and must then end. */
+  private synchronized void renewIfUnused() {
+    if (!ended
+        && !hasGivenId
+        && leases.hasLeft(session)
+        && leases.followsAllRecoveries(stored == null ? 0 : stored.id())) {
+      stored = null;
+      session = leases.session();
+      leases.deferAgain(this);
+    }
+  }
+
+  /** Stores a deferred lease, unless it has ended. */
   synchronized void storeIfOpen() {
     if (stored == null && !ended) {
       stored = leases.openWrite(label, true, 1).stored;
       leases.stopDeferring(this);
-      if (leases.hasLeft(session)) {
+      if (!leases.hasLeft(session)) {
+        return;
+      } else if (leases.followsAllRecoveries(0)) {
+        session = leases.session();
+      } else {
         close();
       }
     }
@@ -67,12 +93,12 @@ public final class Lease implements AutoCloseable {
 
   /** From the same sequence as {@link Catalog#newId}. */
   public long id() {
-    return stored().id();
+    return storedForUse().id();
   }
 
   /** Returns an id for a part. Those that were taken with the lease cost no further write. */
   public long newPartId() {
-    Stored own = stored();
+    Stored own = storedForUse();
     return usedIds < own.ids() ? own.id() + usedIds++ : leases.takeIds(1);
   }
 
@@ -80,12 +106,13 @@ public final class Lease implements AutoCloseable {
    * Returns the first of so many ids, which are less than all that {@link #newPartId} will give.
    */
   public long newIds(long count) {
-    usedIds = stored().ids();
+    usedIds = storedForUse().ids();
     return leases.takeIds(count);
   }
 
-  /** False is final. True may be out of date already. */
+  /** False is final once it has given out an id. True may be out of date already. */
   public boolean isHeld() {
+    renewIfUnused();
     return !ended && (stored == null ? !leases.hasLeft(session) : leases.exists(this));
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,22 @@ final class Leases {
     Lease lease = new Lease(this, label, entries.store().session());
     deferred.put(lease, false);
     return lease;
+  }
+
+  void deferAgain(Lease lease) {
+    deferred.put(lease, true);
+  }
+
+  /** Returns this node's session with the store, or 0 if it has none just now. */
+  long session() {
+    return entries.store().session();
+  }
+
+  /** Whether an id was taken after the last forced recovery, if there was any. */
+  boolean followsAllRecoveries(long id) {
+    CatalogProto.Identity identity =
+        entries.value(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
+    return !ForcedRecoveries.skippedIds(identity).intersects(Range.atLeast(id));
   }
 
   void stopDeferring(Lease lease) {
