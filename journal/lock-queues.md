@@ -10,7 +10,7 @@ The review of 7e613a31 traced seven bugs to this design.
 So the order of the queue never makes a deadlock, and only cycles of holders are searched for. The request that closes one fails with 40P01.
 
 **A queue follows its row.** An updated row gets a new id, so a queue on the id ends with each commit, and a table without a key has nothing else to lock.
-The commit's release now lists old and new ids, and each waiter then wants the new id too. A small load learns its ids from the committer's verdict.
+The commit's release now lists old and new ids, and the waiters then want the new id instead. They [follow it together](bugs/large-updates-wait-in-quadratic-time.md). A small load learns its ids from the committer's verdict.
 
 **The same chain gives PostgreSQL's recheck.** `RowRecheck` runs the statement's first plan again, with the target's scan narrowed to the found rows and their successors. All other scans read the old snapshot, under other table ids.
 
@@ -29,7 +29,7 @@ Gateways renew their transactions twice a second, and declare again what the kee
 |---|---|
 | the first gateway that is up, as before | Gateways disagree for up to a minute, and a returning gateway takes over with an empty table |
 | an ephemeral entry | After a crash, all changes would stand still for the 20 s of a session |
-| **a term that any gateway may end** | A needless change costs no lock. One that was just deposed holds back for 30 s, or two that are cut off from each other would take turns |
+| **a term that any gateway may end** | A needless change costs no lock. One that was deposed twice in a row holds back for 30 s, or two that are cut off from each other would take turns |
 
 **What the keeper has forgotten is asked by a query.** A grant says unchanged, changed or uncertain. The review proposed to count uncertain as changed. But then every large statement beside a feed would run twice, and `REPEATABLE READ` would fail without a conflict. So the statement runs the commit's validation early.
 
@@ -46,7 +46,7 @@ The early validation looks at a version that is later than the load's snapshot. 
 ## What the checks found
 
 `RandomSchedulesTest` plays seeded schedules on Geoquilt and on PostgreSQL. It is deterministic because only one statement at a time is left waiting. Its six seeds have 44 waits, 52 timeouts and 3 deadlocks.
-Its first run found a difference that stays: under `REPEATABLE READ`, PostgreSQL inserts a key whose row the snapshot still shows, and Geoquilt answers 40001. The test does not draw that statement. Nor does it change definitions yet.
+Its first run found a difference that stays: under `REPEATABLE READ`, PostgreSQL inserts a key whose row the snapshot still shows, and Geoquilt answers 40001. The test does not draw that statement.
 
 The dense feed passed with its committer and its senders killed, paused and cut off, although a long wait no longer excuses 40001.
 
@@ -62,8 +62,6 @@ The client now repeats such an update, and the verdict demands a stored deleter 
 
 ## Left
 
-- `DROP TABLE` and `ALTER TABLE` take no locks, so they can still fail an open editor.
-- After an error under a savepoint, locks go at `ROLLBACK TO`, and in PostgreSQL at once.
 - A new keeper does not know the order of the old queue.
 - A load that is sent again under its label waits for its first attempt, if that is still open and has the same keys.
 - What the calls to the keeper cost a feed has not been timed.

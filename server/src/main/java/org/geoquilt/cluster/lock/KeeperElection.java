@@ -23,8 +23,8 @@ final class KeeperElection {
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
   /**
-   * A gateway that was deposed does not depose a silent successor for this long, and does without
-   * locks instead. Two that cannot reach each other would otherwise take turns without end.
+   * Two gateways that cannot reach each other would take turns without end. So one that was deposed
+   * twice, and got no answer from another keeper in between, does without locks for this long.
    */
   private static final Duration RESTRAINT = Duration.ofSeconds(30);
 
@@ -47,6 +47,9 @@ final class KeeperElection {
   private volatile LockKeeper own;
 
   private volatile long restrainedUntil = System.nanoTime();
+
+  /** Whether it was deposed, and no other keeper has answered it since. */
+  private volatile boolean awaitsSuccessor;
 
   KeeperElection(
       String self, Catalog catalog, RpcClient client, Supplier<LockProtocol.Declare> ownLocks) {
@@ -97,7 +100,9 @@ final class KeeperElection {
       return Optional.of(answer(call));
     }
     try {
-      return Optional.of(client.call(term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT));
+      LockProtocol.Reply reply = client.call(term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT);
+      awaitsSuccessor = false;
+      return Optional.of(reply);
     } catch (RpcException | SqlException failure) {
       LOG.debug("no answer from {}, which keeps the row locks", term.gateway(), failure);
       return Optional.empty();
@@ -121,7 +126,10 @@ final class KeeperElection {
         LockKeeperTerm stored = catalog.lockKeeper().read();
         if (stored.number() > failed.number() && isAlive(stored)) {
           follow(stored);
-        } else if (wasSilent && isAlive(stored) && System.nanoTime() - restrainedUntil < 0) {
+        } else if (wasSilent
+            && awaitsSuccessor
+            && isAlive(stored)
+            && System.nanoTime() - restrainedUntil < 0) {
           return false;
         } else {
           succeed(stored);
@@ -163,7 +171,8 @@ final class KeeperElection {
     LockKeeper keeper = own;
     if (keeper != null && term.number() > keeper.term().number()) {
       own = null;
-      restrainedUntil = System.nanoTime() + RESTRAINT.toNanos();
+      restrainedUntil = System.nanoTime() + (awaitsSuccessor ? RESTRAINT.toNanos() : 0);
+      awaitsSuccessor = true;
     }
   }
 

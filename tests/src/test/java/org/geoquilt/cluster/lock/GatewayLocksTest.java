@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterEach;
@@ -74,5 +75,25 @@ class GatewayLocksTest {
     cluster.catalog().invalidateCaches();
     assertThat(second.begin().acquire(ROW, List.of(), 999_999, () -> {}))
         .isEqualTo(new LockOutcome.Unchanged());
+  }
+
+  /** Makes a live member the keeper. It serves no locks, and so is as silent as a paused one. */
+  private void deposeBySilentKeeper() {
+    Catalog catalog = cluster.catalog();
+    catalog
+        .lockKeeper()
+        .tryReplace(
+            catalog.lockKeeper().read(), new LockKeeperTerm(catalog.newId(), "coordinator-1"));
+    first.maintainKeeper();
+  }
+
+  @Test
+  void testDeposedKeeperReplacesASilentSuccessorButDoesNotTakeTurnsWithIt() {
+    lock(first.begin());
+    deposeBySilentKeeper();
+    assertThatThrownBy(() -> lock(first.begin())).isInstanceOf(CancellationException.class);
+    deposeBySilentKeeper();
+    assertThat(lock(first.begin())).isEqualTo(new LockOutcome.Uncertain());
+    assertThat(cluster.catalog().lockKeeper().read().gateway()).isEqualTo("coordinator-1");
   }
 }
