@@ -103,7 +103,13 @@ final class StatementDispatch {
       case Statement.DiscardAll _ -> done("DISCARD ALL", () -> discardAll(context.transaction()));
       case Statement.DiscardSequences _ -> done("DISCARD SEQUENCES", sequences::discard);
       case Statement.NoOp idle ->
-          done(idle.tag(), () -> idle.tables().forEach(context.names()::require));
+          done(
+              idle.tag(),
+              () ->
+                  context
+                      .transaction()
+                      .withoutKeepingSnapshot(
+                          () -> idle.tables().forEach(context.names()::require)));
     };
   }
 

@@ -291,4 +291,14 @@ class IsolationLevelsTest {
     ann.run("ROLLBACK");
     ann.run("BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM nests; COMMIT");
   }
+
+  @Test
+  void testLockTableTakesNoSnapshot() throws SQLException {
+    ann.run(REPEATABLE + "; LOCK TABLE nests IN ACCESS SHARE MODE");
+    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    assertThat(ann.run(IDS)).containsExactly("1", "2");
+    ann.run("LOCK TABLE nests IN ACCESS SHARE MODE");
+    bob.run("INSERT INTO nests VALUES (3, NULL)");
+    assertThat(ann.run(IDS)).containsExactly("1", "2");
+  }
 }

@@ -354,4 +354,14 @@ class LoadLabelsTest {
     second.run(set + "; INSERT INTO t VALUES (3)");
     assertThat(first.run(ROWS)).containsExactly("1", "2", "3");
   }
+
+  @Test
+  void testLocalLabelLeavesThatOfTheSessionToTheNextLoad() throws SQLException {
+    first.run(set);
+    first.run(
+        "BEGIN; SET LOCAL geoquilt.load_label = 'local " + label + "'; " + INSERT + "; COMMIT");
+    first.run("INSERT INTO t VALUES (3)");
+    second.run(set);
+    assertThat(second.failure("INSERT INTO t VALUES (4)")).isEqualTo(COMMITTED);
+  }
 }

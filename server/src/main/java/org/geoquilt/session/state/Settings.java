@@ -269,8 +269,16 @@ public final class Settings {
 
   /** Clears the label and the digest, which the session's own load has just committed. */
   void clearLoadLabel() {
+    local.remove(Setting.LOAD_DIGEST);
+    String committedLabel = local.remove(Setting.LOAD_LABEL);
+    // A local label has only hidden the session's, which is still to name a load.
+    if (committedLabel != null
+        && loadLabel() != null
+        && !committedLabel.equals(loadLabel())
+        && labelFailure.label().isEmpty()) {
+      return;
+    }
     for (String key : List.of(Setting.LOAD_LABEL, Setting.LOAD_DIGEST)) {
-      local.remove(key);
       initial.put(key, "");
       current = with(current, key, "");
       committed = with(committed, key, "");

@@ -150,6 +150,15 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Looks up names. Under REPEATABLE READ, the first query may still take a later snapshot. */
+  public void withoutKeepingSnapshot(Runnable lookups) {
+    boolean hadSnapshot = pin().isPresent();
+    lookups.run();
+    if (!hadSnapshot) {
+      snapshots.release();
+    }
+  }
+
   private void readFrom(Snapshot snapshot) {
     settings.settleModes();
     if (load != null) {
