@@ -68,7 +68,13 @@ final class AlgebraConverter extends SqlToRelConverter {
   private final IdentityHashMap<SqlNode, Integer> depths = new IdentityHashMap<>();
 
   private final Map<Integer, Hoisted> hoisted = new HashMap<>();
-  private final IdentityHashMap<Blackboard, List<DrawnKey>> drawnKeys = new IdentityHashMap<>();
+  private final IdentityHashMap<Blackboard, List<Shared>> drawnKeys = new IdentityHashMap<>();
+
+  /**
+   * These are the subqueries of queries that group, by the relation over which they are computed.
+   */
+  private final IdentityHashMap<RelNode, List<Shared>> subqueries = new IdentityHashMap<>();
+
   private int relations;
   private int closures;
   private int volatileCalls;
@@ -84,8 +90,8 @@ final class AlgebraConverter extends SqlToRelConverter {
     }
   }
 
-  /** A window's key with a volatile call. */
-  private record DrawnKey(SqlNode written, RexNode value) {}
+  /** An expression whose repetitions share one conversion. */
+  private record Shared(SqlNode written, RexNode value) {}
 
   /** An aggregate that a subquery reads, and the query that it belongs to. */
   private record Hoisted(Blackboard query, RexNode value) {}
@@ -123,14 +129,28 @@ final class AlgebraConverter extends SqlToRelConverter {
     if (OpaqueOperator.meaningOf(node) instanceof CallMeaning.OuterAggregate(int number)) {
       return hoisted.get(number).query.equals(query) ? hoisted.get(number).value : captured(node);
     }
+    return OpaqueOperator.meaningOf(node) instanceof CallMeaning.Subquery
+            && query.scope.getNode() instanceof SqlSelect select
+            && select.getGroup() != null
+        ? sharedSubquery(call, query)
+        : opaqueCall(call, query);
+  }
+
+  /** GROUPING finds its key by the converted expression, so equal subqueries must give the same. */
+  private RexNode sharedSubquery(SqlCall subquery, Blackboard query) {
+    List<Shared> known = subqueries.computeIfAbsent(query.root, _ -> new ArrayList<>());
+    return once(known, subquery, false, () -> opaqueCall(subquery, query));
+  }
+
+  private RexNode opaqueCall(SqlCall call, Blackboard query) {
     SqlOperator operator = call.getOperator();
-    if (OpaqueOperator.meaningOf(node) instanceof CallMeaning.Function function
+    if (OpaqueOperator.meaningOf(call) instanceof CallMeaning.Function function
         && function.isVolatile()) {
       // Calcite would compute equal calls once.
       operator = new OpaqueOperator.Scalar("volatile" + volatileCalls++, function);
     }
     int firstKey =
-        OpaqueOperator.meaningOf(node) instanceof CallMeaning.Windowed window
+        OpaqueOperator.meaningOf(call) instanceof CallMeaning.Windowed window
             ? window.function().operandCount()
             : call.operandCount();
     List<RexNode> operands = new ArrayList<>();
@@ -145,16 +165,24 @@ final class AlgebraConverter extends SqlToRelConverter {
 
   /** The windows of one query share a key that they have in common, even if it calls random(). */
   private RexNode windowKey(SqlNode key, Blackboard query) {
-    List<DrawnKey> drawn = drawnKeys.computeIfAbsent(query, _ -> new ArrayList<>());
-    for (DrawnKey earlier : drawn) {
-      if (earlier.written.equalsDeep(key, Litmus.IGNORE)) {
+    List<Shared> drawn = drawnKeys.computeIfAbsent(query, _ -> new ArrayList<>());
+    return once(drawn, key, true, () -> query.convertExpression(key));
+  }
+
+  /**
+   * Converts a node unless an equal one is known. It becomes known if it is as volatile as asked.
+   */
+  private RexNode once(
+      List<Shared> known, SqlNode node, boolean ifVolatile, Supplier<RexNode> conversion) {
+    for (Shared earlier : known) {
+      if (earlier.written.equalsDeep(node, Litmus.IGNORE)) {
         return earlier.value;
       }
     }
     int volatileBefore = volatileCalls;
-    RexNode value = query.convertExpression(key);
-    if (volatileCalls > volatileBefore) {
-      drawn.add(new DrawnKey(key, value));
+    RexNode value = conversion.get();
+    if ((volatileCalls > volatileBefore) == ifVolatile) {
+      known.add(new Shared(node, value));
     }
     return value;
   }

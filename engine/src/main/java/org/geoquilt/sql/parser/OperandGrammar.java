@@ -225,7 +225,14 @@ final class OperandGrammar {
   private SqlNode scalarSubquery() {
     List<Token> rest = tokens.rest();
     SqlNode query = tokens.bracketed(queries::query);
-    List<Token> written = rest.subList(0, rest.size() - tokens.rest().size());
+    int end = rest.size() - tokens.rest().size();
+    // Outer brackets make no other subquery.
+    int brackets = 1;
+    while (rest.get(brackets).is("(")
+        && new Tokens(rest).pastBrackets(brackets) == end - brackets) {
+      brackets++;
+    }
+    List<Token> written = rest.subList(brackets, end - brackets);
     return nodes.headed(
         QueryGrammar.firstHeading(query),
         nodes.writtenAs(written, (SqlCall) use(Use.SCALAR, null, List.of(), query)));

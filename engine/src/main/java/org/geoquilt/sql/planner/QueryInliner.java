@@ -1,10 +1,13 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.Quoting;
@@ -51,6 +54,7 @@ record QueryInliner(NameResolver names, StatementRights rights) {
   }
 
   List<Token> inlineAll(List<Token> written) {
+    requireKeysSpeltAlike(written);
     List<Token> query = written;
     for (int calls = 0;
         calls <= MAX_CALLS && query.size() <= written.size() + MAX_ADDED_TOKENS;
@@ -76,6 +80,32 @@ record QueryInliner(NameResolver names, StatementRights rights) {
         SqlState.STATEMENT_TOO_COMPLEX,
         "a function calls itself, or the statement's functions come to more than %d calls or %d tokens"
             .formatted(MAX_CALLS, MAX_ADDED_TOKENS));
+  }
+
+  /**
+   * Grouping sets would take {@code f(id)} and {@code f(t.id)} for two keys, and give false NULLs.
+   */
+  private void requireKeysSpeltAlike(List<Token> query) {
+    if (query.stream()
+        .noneMatch(token -> Stream.of("grouping", "rollup", "cube").anyMatch(token::is))) {
+      return;
+    }
+    SetMultimap<String, String> spellings = HashMultimap.create();
+    for (CallSite call : FunctionBody.parse(query).calls().values()) {
+      if (!overloads(call, query).stream().allMatch(FunctionBody::isExpression)) {
+        String text =
+            query.subList(call.start(), call.end()).stream()
+                .map(Token::text)
+                .collect(Collectors.joining(" "));
+        spellings.put(text.replaceAll("\\S+ \\. ", ""), text);
+      }
+    }
+    if (spellings.asMap().entrySet().stream()
+        .anyMatch(each -> each.getValue().size() > 1 && each.getValue().contains(each.getKey()))) {
+      throw SqlException.unsupported(
+          "spelling a call in two ways beside grouping sets",
+          "Qualify its names everywhere or nowhere.");
+    }
   }
 
   /** The name depends on the call alone, so that a grouping finds two equal calls equal. */
