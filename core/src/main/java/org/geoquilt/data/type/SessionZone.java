@@ -16,10 +16,13 @@ import java.util.function.Supplier;
 public final class SessionZone {
   /** The listener is told of each quoted literal, and of the type that it is read as. */
   private record Scope(
-      TimeSettings settings, TimeSettings ofLiterals, BiConsumer<String, Type> listener) {}
+      TimeSettings settings,
+      TimeSettings ofLiterals,
+      TimeSettings ofBodies,
+      BiConsumer<String, Type> listener) {}
 
   private static final Scope DEFAULT =
-      new Scope(TimeSettings.DEFAULT, TimeSettings.DEFAULT, (_, _) -> {});
+      new Scope(TimeSettings.DEFAULT, TimeSettings.DEFAULT, TimeSettings.DEFAULT, (_, _) -> {});
   private static final ScopedValue<Scope> CURRENT = ScopedValue.newInstance();
 
   private SessionZone() {}
@@ -39,7 +42,7 @@ public final class SessionZone {
   public static <T> T during(TimeSettings settings, Supplier<T> work) {
     return settings.isDefault() && !CURRENT.isBound()
         ? work.get()
-        : within(new Scope(settings, settings, DEFAULT.listener()), work);
+        : within(new Scope(settings, settings, settings, DEFAULT.listener()), work);
   }
 
   public static <T> T during(ZoneId zone, Supplier<T> work) {
@@ -56,7 +59,14 @@ public final class SessionZone {
    * follow the session that uses it, but its literals mean the same to all.
    */
   public static <T> T withUtcLiterals(Supplier<T> work) {
-    return withLiterals(TimeSettings.DEFAULT, work);
+    return ofLiterals().isDefault() && ofBodies().isDefault()
+        ? work.get()
+        : withLiterals(TimeSettings.DEFAULT, DEFAULT.listener(), work);
+  }
+
+  /** Returns the settings for the literals in the bodies of functions, which no PREPARE fixes. */
+  public static TimeSettings ofBodies() {
+    return CURRENT.orElse(DEFAULT).ofBodies();
   }
 
   /** Returns the settings with which quoted literals are read. */
@@ -64,17 +74,17 @@ public final class SessionZone {
     return CURRENT.orElse(DEFAULT).ofLiterals();
   }
 
-  /** Plans with literals that are read with some settings. */
+  /** Plans a text whose own literals are read with some settings. */
   public static <T> T withLiterals(TimeSettings ofLiterals, Supplier<T> work) {
     return ofLiterals().equals(ofLiterals)
         ? work.get()
-        : withLiterals(ofLiterals, DEFAULT.listener(), work);
+        : within(new Scope(settings(), ofLiterals, ofBodies(), DEFAULT.listener()), work);
   }
 
   /** Plans with literals that are read with some settings, and shown to a listener. */
   public static <T> T withLiterals(
       TimeSettings ofLiterals, BiConsumer<String, Type> listener, Supplier<T> work) {
-    return within(new Scope(settings(), ofLiterals, listener), work);
+    return within(new Scope(settings(), ofLiterals, ofLiterals, listener), work);
   }
 
   /** Does the reading of a quoted literal. */

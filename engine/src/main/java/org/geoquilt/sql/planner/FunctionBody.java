@@ -180,7 +180,7 @@ final class FunctionBody {
    * no WITH query of the caller can stand for them.
    */
   List<Token> with(List<List<Token>> values) {
-    List<Token> body = definition.body();
+    List<Token> body = TimeLiterals.ofBody(this, names.environment());
     Map<Integer, TableReference> tables =
         Maps.uniqueIndex(nodes.references(), TableReference::start);
     List<Token> result = new ArrayList<>();
@@ -306,9 +306,22 @@ final class FunctionBody {
             .flatMap(computed -> computed.columns().stream());
   }
 
+  private boolean dependsOnConformingStrings() {
+    List<Token> text = Lexer.tokens(function.definition());
+    return IntStream.range(1, text.size())
+        .filter(at -> text.get(at - 1).is("as") && text.get(at).kind() == Token.Kind.STRING)
+        .mapToObj(at -> text.get(at).text())
+        .anyMatch(quoted -> !Lexer.tokens(quoted, false).equals(Lexer.tokens(quoted)));
+  }
+
   /** Fails unless the statement's role may run it, and it leaves the caller's session alone. */
   void checkCanRun(StatementRights rights) {
     rights.require(Privilege.EXECUTE, function);
+    if (!names.environment().hasConformingStrings() && dependsOnConformingStrings()) {
+      throw SqlException.unsupported(
+          "calling " + function.name() + " while standard_conforming_strings is off",
+          "Write its strings that have backslashes as E'...'.");
+    }
     for (CallSite call : calls()) {
       String name = StatementBindings.withoutPublic(call.name());
       names.environment().requireNoEffect(name);

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -110,7 +111,7 @@ final class FunctionCalls {
     call.arguments().forEach(bindings::note);
     StatementBindings inner = bindings.forFunction();
     inner.functions().enter(call, this);
-    return Optional.of(call.inline(inner));
+    return Optional.of(SessionZone.withLiterals(SessionZone.ofBodies(), () -> call.inline(inner)));
   }
 
   /** Stored SQL chooses among the overloads that it was made with, and sees no later one. */

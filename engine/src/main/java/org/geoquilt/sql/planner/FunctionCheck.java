@@ -4,11 +4,11 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.function.Casts;
-import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
 
 /**
@@ -21,14 +21,9 @@ public final class FunctionCheck {
   /** Fails if the body cannot be planned, or with 42P13 if it does not give the declared types. */
   public static void requireValid(UserFunction function, NameEnvironment environment) {
     FunctionBody body = new FunctionBody(function, environment.names());
-    FunctionDefinition definition = body.definition;
+
     body.checkCanRun(StatementRights.unrestricted());
-    List<Column> given =
-        Planner.describe(
-                new Statement.Query(body.withNumberedParameters()),
-                new DescribingEnvironment(environment),
-                definition.parameterTypes())
-            .columns();
+    List<Column> given = columnsOf(body, environment);
     List<Column> declared = body.results();
     if (given.size() != declared.size()
         || !Streams.zip(given.stream(), declared.stream(), FunctionCheck::fits)
@@ -39,6 +34,17 @@ public final class FunctionCheck {
               .formatted(
                   function.name(), given.stream().map(column -> column.type().sqlName()).toList()));
     }
+  }
+
+  static List<Column> columnsOf(FunctionBody body, NameEnvironment environment) {
+    return SessionZone.withLiterals(
+        SessionZone.ofBodies(),
+        () ->
+            Planner.describe(
+                    new Statement.Query(body.withNumberedParameters()),
+                    new DescribingEnvironment(environment),
+                    body.definition.parameterTypes())
+                .columns());
   }
 
   /** Fails unless the body is one expression. */

@@ -36,10 +36,9 @@ public final class FunctionText {
     List<Token> body =
         TimeLiterals.forAnySession(
             calls.text(),
-            () -> {
-              FunctionCheck.requireValid(function, environment);
-              return function;
-            });
+            () ->
+                FunctionCheck.columnsOf(
+                    new FunctionBody(function, environment.names()), environment));
     Set<Long> called = calls.called();
     Namespace namespace = environment.snapshot().namespace();
     List<ViewSource> sources = new ArrayList<>();

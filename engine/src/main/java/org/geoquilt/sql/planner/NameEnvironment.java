@@ -64,6 +64,11 @@ public interface NameEnvironment {
    */
   default void requireNoEffect(String function) {}
 
+  /** Whether the session has standard_conforming_strings on. */
+  default boolean hasConformingStrings() {
+    return true;
+  }
+
   /** Whether grouping by a primary key makes the table's other columns available. */
   default boolean usesKeys() {
     return true;

@@ -93,6 +93,15 @@ public final class TimeLiterals {
     return unambiguous(stored, TimeSettings.DEFAULT, SessionZone.ofLiterals(), planning);
   }
 
+  /** Returns a function's body as it may be put among the tokens of a prepared statement. */
+  static List<Token> ofBody(FunctionBody body, NameEnvironment environment) {
+    return unambiguous(
+        body.definition.body(),
+        SessionZone.ofBodies(),
+        SessionZone.ofLiterals(),
+        () -> FunctionCheck.columnsOf(body, environment));
+  }
+
   /** Returns this session's text as it may be put among the tokens of any session's statement. */
   static List<Token> forAnySession(List<Token> written, Supplier<?> planning) {
     List<Token> fixed = written;

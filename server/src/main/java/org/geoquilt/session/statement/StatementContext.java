@@ -353,6 +353,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   }
 
   @Override
+  public boolean hasConformingStrings() {
+    return settings.hasConformingStrings();
+  }
+
+  @Override
   public void noteType(Type type) {
     config.noteType(type);
   }
