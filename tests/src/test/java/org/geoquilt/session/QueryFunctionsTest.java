@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.sql.parser.StatementParser;
+import org.geoquilt.sql.statement.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Functions whose bodies are queries, as keys of groupings and under materialised views. */
 class QueryFunctionsTest {
@@ -59,6 +62,48 @@ class QueryFunctionsTest {
     String query =
         "SELECT %1$s, count(*) FROM nests n GROUP BY %1$s HAVING %1$s < 99 ORDER BY %1$s";
     assertThat(sql.run(query.formatted(key))).containsExactly(first + "|5", second + "|4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"above(id / 5)", "pairs_above(id / 5) + 0", "(SELECT 9 - id / 5)"})
+  void testGroupingSetsShareAKey(String key) throws SQLException {
+    String sets =
+        "SELECT %1$s, id > 0, count(*) FROM nests GROUP BY GROUPING SETS ((%1$s, id > 0), (%1$s))";
+    assertThat(sql.run(sets.formatted(key)))
+        .containsExactlyInAnyOrder("8|t|5", "9|t|4", "8||5", "9||4");
+    String rollup = "SELECT %1$s, GROUPING(%1$s), count(*) FROM nests GROUP BY ROLLUP (%1$s)";
+    assertThat(sql.run(rollup.formatted(key))).containsExactlyInAnyOrder("8|0|5", "9|0|4", "|1|9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "FROM nests"})
+  void testQuotedBodyIgnoresTheSettingsOfAPrepare(String from) throws SQLException {
+    sql.run(
+        "CREATE OR REPLACE FUNCTION days(given date) RETURNS text LANGUAGE sql STABLE AS $$SELECT given || ' ' || DATE '01/02/2026' "
+            + from
+            + "$$");
+    sql.run("PREPARE both_days AS SELECT days('01/02/2026')");
+    sql.run("SET DateStyle = 'ISO, DMY'");
+    assertThat(sql.run("EXECUTE both_days")).containsExactly("2026-01-02 2026-02-01");
+  }
+
+  @Test
+  void testQuotedBodyWithBackslashesNeedsConformingStrings() throws SQLException {
+    sql.run("CREATE FUNCTION slashes() RETURNS text LANGUAGE sql AS $$SELECT '\\\\'$$");
+    sql.run("CREATE FUNCTION slash() RETURNS text LANGUAGE sql AS $$SELECT E'\\\\'$$");
+    sql.run("SET standard_conforming_strings = off");
+    assertThat(sql.failure("SELECT slashes()")).isEqualTo("0A000");
+    assertThat(sql.run("SELECT slash()")).containsExactly("\\");
+  }
+
+  /** A restore demands that the signature in an earlier release's backup fits the text. */
+  @Test
+  void testArrayOfNamesKeepsItsStoredSignature() {
+    assertThat(StatementParser.parse("CREATE FUNCTION listed(readers name[]) RETURNS int RETURN 1"))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Statement.CreateFunction.class,
+            made -> assertThat(made.name().name()).isEqualTo("listed(text[])"));
   }
 
   @Test

@@ -120,8 +120,10 @@ public record FunctionDefinition(
     return TypeName.convertedToBy(TypeName.parse(new Tokens(tokens.rest())).name()).isPresent();
   }
 
+  /** Stored signatures, also those in backups, have text[] where their texts have name[]. */
   private static Type type(Tokens tokens) {
-    return TypeName.parse(tokens).resolveStored();
+    Type type = TypeName.parse(tokens).resolveStored();
+    return type == Type.NAME_ARRAY ? Type.TEXT_ARRAY : type;
   }
 
   private static List<Token> body(Tokens tokens, List<String> parameters) {
