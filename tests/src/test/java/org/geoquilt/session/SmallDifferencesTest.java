@@ -138,6 +138,14 @@ class SmallDifferencesTest {
   }
 
   @Test
+  void testAlterTableChangesTypesBeforeItAddsColumns() throws SQLException {
+    sql.run("CREATE TABLE trees AS SELECT '7' AS feet");
+    sql.run(
+        "ALTER TABLE trees ALTER feet TYPE float8 USING feet::float8, ADD inches float8 GENERATED ALWAYS AS (feet * 12) STORED");
+    assertThat(sql.run("TABLE trees")).containsExactly("7|84");
+  }
+
+  @Test
   void testCopyDoesNotFillAMaterializedView() throws SQLException {
     sql.run("CREATE MATERIALIZED VIEW unfilled AS SELECT 1 AS a WITH NO DATA");
     assertThatThrownBy(() -> sql.copy("unfilled", "2\n")).hasMessageContaining("changing the view");

@@ -1,6 +1,7 @@
 package org.geoquilt.sql.parser;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -62,22 +63,35 @@ final class AlterGrammar {
     return new Statement.AlterTable("ALTER TABLE", table, ifExists, actions(tokens), null);
   }
 
-  /** As in PostgreSQL, drops come first and then new columns, wherever they are written. */
+  /** As in PostgreSQL, the actions run in this order, wherever they are written. */
+  private enum Pass {
+    DROP,
+    CHANGE_TYPE,
+    ADD_COLUMN,
+    OTHER
+  }
+
   private static List<Consumer<TableDefinitionEditor>> actions(Tokens tokens) {
-    List<Consumer<TableDefinitionEditor>> drops = new ArrayList<>();
-    List<Consumer<TableDefinitionEditor>> columns = new ArrayList<>();
-    List<Consumer<TableDefinitionEditor>> others = new ArrayList<>();
+    Map<Pass, List<Consumer<TableDefinitionEditor>>> actions = new EnumMap<>(Pass.class);
     do {
-      boolean dropping =
-          tokens.at("drop")
-              || (tokens.at("alter")
-                  && tokens.peek(tokens.peek(1).is("column") ? 3 : 2).is("drop"));
-      boolean addsColumn =
-          tokens.at("add") && !TableElementGrammar.beginsConstraint(tokens.peek(1));
-      (dropping ? drops : addsColumn ? columns : others)
+      actions
+          .computeIfAbsent(passOf(tokens), _ -> new ArrayList<>())
           .add(new TableElementGrammar(tokens).alteration());
     } while (tokens.accept(","));
-    return Stream.of(drops, columns, others).flatMap(List::stream).toList();
+    return actions.values().stream().flatMap(List::stream).toList();
+  }
+
+  private static Pass passOf(Tokens tokens) {
+    int verb = !tokens.at("alter") ? 0 : tokens.peek(1).is("column") ? 3 : 2;
+    if (tokens.peek(verb).is("drop")) {
+      return Pass.DROP;
+    } else if (tokens.peek(verb).is("type")
+        || (tokens.peek(verb).is("set") && tokens.peek(verb + 1).is("data"))) {
+      return Pass.CHANGE_TYPE;
+    }
+    return tokens.at("add") && !TableElementGrammar.beginsConstraint(tokens.peek(1))
+        ? Pass.ADD_COLUMN
+        : Pass.OTHER;
   }
 
   /** One action about how PostgreSQL stores the relation, which has no effect here. */
