@@ -11,3 +11,5 @@
 **Test.** `PreparedValuesTest.testParameterThatIsComparedTwiceHasOneType` gave true for both forms without the fix. In 267 variants of the transcripts' queries, each with one string made an untyped parameter, the answers were PostGIS's.
 
 **Cost.** An unnamed statement with an untyped parameter, as psycopg sends strings, is planned twice. That was not timed.
+
+**Then** 1,733 such variants of the outside suites' statements showed one form that the fix had broken: `NULL::int = ALL ($1)` lost its parameter's type to folding. It is mended, and its case in `testStatementIsDescribedWithoutItsValues` failed before.

@@ -11,3 +11,6 @@
 **Test.** All five cases of `QueryFunctionsTest.testKeyCanBeSelectedFilteredAndSorted` failed with 42803 without the fix.
 
 **Cost.** None.
+
+**Then** an independent test of the fix found false NULLs under grouping sets, where there had been an error. A key in double brackets had other tokens, and `GROUPING` finds its key by the converted expression, which each mention got anew.
+The second had always been wrong for plain subqueries. Equal subqueries of a grouping now share one conversion. Calls that differ only in a qualifier are refused beside grouping sets, and other spellings of one key may still be taken for two. `testGroupingSetsShareAKey` failed in all three cases without this.

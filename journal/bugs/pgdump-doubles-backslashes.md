@@ -11,3 +11,5 @@
 **Test.** `OwnSettingsTest.testBackslashesEscapeWhileStringsDoNotConform` failed with 0A000 without the fix. It also showed that `SessionMemory` lexes a prepared text a second time.
 
 **Cost.** None.
+
+**Then** an independent test of the fix found that the quoted body of a function ignored the setting. A body that the setting would change is now refused while it is off. `QueryFunctionsTest.testQuotedBodyWithBackslashesNeedsConformingStrings` failed without this.

@@ -13,3 +13,5 @@ A function's `RETURN` body had the same mistake, and does get its literals rewri
 **Test.** `PreparedValuesTest.testLiteralKeepsTheSettingsOfItsPrepare` left 19 rows instead of 24 without the fix. `testViewsAndDefaultsIgnoreTheSettingsOfAPrepare` and `QueryFunctionsTest.testReturnBodyKeepsTheDatesThatItsAuthorMeant` failed too.
 
 **Cost.** A `RETURN` body with a digit in a string is described three more times when it is made. Bodies that an earlier release stored still follow their caller.
+
+**Then** an independent test of the fix found that the settings of the `PREPARE` also reached the quoted bodies of functions, which PostgreSQL reads later. `SessionZone.ofBodies` keeps them apart. `QueryFunctionsTest.testQuotedBodyIgnoresTheSettingsOfAPrepare` failed without this.

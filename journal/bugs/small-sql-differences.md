@@ -27,3 +27,6 @@ The file loader read `pg_attribute` without `attisdropped`, and had to learn it.
 
 **Left.** A `random()` inside a function in SQL is still drawn for each pair. PostgreSQL's suite, less three scripts, was run again at d1e5b2ee: 35 of 39,607 statements differed silently, none of them in `rowsecurity`.
 Those that only Geoquilt answers were read one by one. Most are unchecked options of tuning, indexes and comments. The others have one clear meaning, or are malformed input that is tolerated, and refusing them would break programs for no gain.
+
+**Then** an independent test of the fix found two new bugs. A backup with a function of `name[]` could not be restored, since its stored signature says `text[]`; functions now keep taking the one for the other.
+And new columns came before changes of type, which PostgreSQL makes first. `QueryFunctionsTest.testArrayOfNamesKeepsItsStoredSignature` and `SmallDifferencesTest.testAlterTableChangesTypesBeforeItAddsColumns` failed without these mends.

@@ -94,6 +94,7 @@ class PreparedValuesTest {
           has_table_privilege('fixes', ?)                          | text    | SELECT       | t
           has_database_privilege('any', ?)                         | text    | CONNECT      | t
           'abc' LIKE ANY (?)                                       | _text   | {x%,a%}      | t
+          (NULL::int = ALL (?)) IS NULL                            | _int4   | {1,4}        | t
           3 > ALL (?)                                              | _int4   | {1,4}        | f
           percentile_cont(?::float8[]) WITHIN GROUP (ORDER BY i)   | _float8 | {0.5,NULL,1} | {23.5,NULL,47}
           percentile_disc(?::float8[]) WITHIN GROUP (ORDER BY -i)  | _float8 | {0,0.5}      | {-47,-24}

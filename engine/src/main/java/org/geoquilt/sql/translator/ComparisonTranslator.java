@@ -63,7 +63,7 @@ final class ComparisonTranslator {
     return Expressions.call("case", branches);
   }
 
-  static Expr withArray(CallMeaning.ArrayComparison how, List<Expr> operands) {
+  static Expr withArray(CallMeaning.ArrayComparison how, List<Expr> operands, Bindings bindings) {
     Expr value = operands.get(0);
     Expr array = operands.get(1);
     if (array.type() == Type.UNKNOWN) {
@@ -71,6 +71,8 @@ final class ComparisonTranslator {
       array =
           Expressions.coerce(
               array, (ofPatterns ? Type.TEXT : RowScope.typed(value).type()).array());
+      // Beside a NULL the comparison is folded away, and a parameter must still get this type.
+      bindings.note(array);
     }
     if (array.type().element() == null) {
       throw new SqlException(

@@ -248,7 +248,9 @@ record ExpressionTranslator(
   private Expr withArray(CallMeaning.ArrayComparison how, RexNode node) {
     List<Expr> sides = translate(OpaqueCalls.operands(node));
     return ComparisonTranslator.withArray(
-        new CallMeaning.ArrayComparison(variant(how.operator(), node, sides), how.all()), sides);
+        new CallMeaning.ArrayComparison(variant(how.operator(), node, sides), how.all()),
+        sides,
+        bindings());
   }
 
   private Expr function(String name, RexNode node) {
