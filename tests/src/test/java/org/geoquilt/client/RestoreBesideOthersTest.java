@@ -121,4 +121,22 @@ class RestoreBesideOthersTest extends RestoreFixture {
 
     assertThat(sql.run("TABLE s.m")).hasSize(2);
   }
+
+  /** Release 0.3 took name[] for text[], and so listed such a function. */
+  @Test
+  void testFunctionKeepsTheSignatureThatAnEarlierReleaseGaveIt() throws Exception {
+    List<Manifest.Definition> definitions =
+        List.of(
+            new Manifest.Definition(
+                "function",
+                "may_read(text[])",
+                "CREATE FUNCTION may_read(readers name[]) RETURNS boolean LANGUAGE sql AS 'SELECT current_user = ANY (readers)'"),
+            new Manifest.Definition(
+                "rights", "may_read(text[])", "ALTER FUNCTION may_read(text[]) OWNER TO geoquilt"));
+    new Manifest(1, "", definitions, List.of(), List.of()).writeTo(backup);
+    restore(null);
+
+    assertThat(sql.run("SELECT may_read('{geoquilt}')")).containsExactly("t");
+    sql.run("DROP FUNCTION may_read");
+  }
 }
