@@ -6,7 +6,7 @@
 
 **Cause.** Release 0.3 listed the function under a signature with `text[]`, while its text says `name[]`. The restore took the difference for a forged definition.
 
-**Fix.** A restored function must have the listed schema and bare name. It keeps the listed signature, as it does in an upgraded directory, so its grants find it.
+**Fix.** A function's signature has `text[]` for `name[]` again. Letting the restore compare only bare names was tried first, and taken out: `DROP FUNCTION` after an upgrade would still have missed the function.
 
 **Test.** `RestoreBesideOthersTest.testFunctionKeepsTheSignatureThatAnEarlierReleaseGaveIt`. Without the fix the restore failed.
 

@@ -140,7 +140,7 @@ record RestoredDefinition(String kind, String name) {
           !create.ifNotExists()
               && create.clauses().ownedBy() == null
               && is("sequence", create.name().listed());
-      case Statement.CreateFunction create -> isFunction(create.name());
+      case Statement.CreateFunction create -> is("function", create.name().listed());
       case Statement.RestorePosition set -> is("sequence", set.sequence().listed());
       case Statement.RestoreOwner owner -> is("sequence", owner.sequence().listed());
       case Statement.CreateSchema schema -> schema.owner() == null && is("schema", schema.name());
@@ -177,17 +177,6 @@ record RestoredDefinition(String kind, String name) {
           kind.equals("schema rights") && future.schemas().stream().allMatch(name::equals);
       case RightsChange.AllInSchemas _ -> false;
     };
-  }
-
-  /**
-   * An earlier release may have read a parameter's type as another, so only the bare name counts.
-   */
-  private boolean isFunction(TableName created) {
-    TableName listed = TableName.ofListed(name);
-    String bare = created.name().substring(0, created.name().lastIndexOf('(') + 1);
-    return kind.equals("function")
-        && listed.schema().equals(TableName.ofListed(created.listed()).schema())
-        && listed.name().matches(Pattern.quote(bare) + "[\\w\\[\\]\", ]*\\)");
   }
 
   private boolean is(String actualKind, String actualName) {
