@@ -43,6 +43,8 @@ final class StatusCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final String ROW = "%-15s %-8s %-9s %-16s %s%n";
 
+  private static final String SHORTENED =
+      "Some history was given up early at %s, for lack of room.%n";
   private static final String MEMBERS =
       """
       SELECT name, state, CASE WHEN leader THEN 'the controller' ELSE '' END
@@ -65,6 +67,9 @@ final class StatusCommand implements Callable<Integer> {
     try (Connection connection = server.open("geoquilt status")) {
       TextResults.rows(connection, MEMBERS)
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
+      TextResults.values(
+              connection, "SELECT shortened_at FROM system.history WHERE shortened_at IS NOT NULL")
+          .forEach(time -> System.out.printf(SHORTENED, time));
     }
     TileHealth.of(server).describe().forEach(System.out::println);
     Settling settling = new Settling(server);
@@ -133,10 +138,7 @@ final class StatusCommand implements Callable<Integer> {
           catalog.controller().orElse("being elected"));
       new HistoryNotes(catalog)
           .shortenedAt(Instant.now())
-          .ifPresent(
-              time ->
-                  System.out.printf(
-                      "Some history was given up early at %s, for lack of room.%n", time));
+          .ifPresent(time -> System.out.printf(SHORTENED, time));
       catalog.members().all().forEach(member -> members.put(member.name(), member));
       return showTiles(
           BenchServer.of(cluster.keys().variables(shape)),

@@ -406,7 +406,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
           new ProducersView(services.catalog().loadRecords().producers(), this::snapshot).view());
       own.add(new PlainLabelsView(services.catalog().loadRecords()).view());
       own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
-      own.addAll(new HistoryViews(services.catalog().times(), this::latestDefinitions).views());
+      own.addAll(new HistoryViews(services.catalog(), this::latestDefinitions).views());
       own.add(new PgStatActivity(services, transaction.access()).view());
       own.addAll(
           new SchemaDump(

@@ -2,6 +2,7 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,17 +12,18 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.metadata.CommitTimes;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.sql.tree.TableName;
 
 /** The tables {@code system.history} and {@code system.snapshots}, which say what can be read. */
-public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
+public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
   public List<SystemView> views() {
     return List.of(
         new SystemView(
             "system",
             "history",
-            "version int8, committed_at timestamptz, oldest_version int8, oldest_at timestamptz, retention_seconds int8",
+            "version int8, committed_at timestamptz, oldest_version int8, oldest_at timestamptz, retention_seconds int8, shortened_at timestamptz",
             this::history),
         new SystemView(
             "system",
@@ -36,10 +38,14 @@ public record HistoryViews(CommitTimes times, Supplier<Snapshot> latest) {
     return Stream.<Object[]>of(
         row(
             snapshot.version(),
-            AuditView.micros(times.timeOf(snapshot)),
+            AuditView.micros(catalog.times().timeOf(snapshot)),
             Math.min(history.oldest(), snapshot.version()),
-            AuditView.micros(times.firstTimeFrom(history.oldest(), snapshot)),
-            history.retention().toSeconds()));
+            AuditView.micros(catalog.times().firstTimeFrom(history.oldest(), snapshot)),
+            history.retention().toSeconds(),
+            new HistoryNotes(catalog)
+                .shortenedAt(Instant.now())
+                .map(AuditView::micros)
+                .orElse(null)));
   }
 
   private Stream<Object[]> snapshots() {
