@@ -77,4 +77,17 @@ class HiddenCountsTest extends RightsFixture {
     assertThat(leo.run("SELECT count(*) FROM dens WHERE ST_Intersects(geom, ST_Point(1, 1, 4326))"))
         .containsExactly("0");
   }
+
+  @Test
+  void testLoadsHideTheDigestsOfOthersFromABoundReader() throws SQLException {
+    createNests("eyries", "NOT rare");
+    administrator.run(
+        "SET geoquilt.load_label = 'report [1/1] share 1/2 c0ffee for 7'; SET geoquilt.load_digest = 'c0ffee'");
+    administrator.run("INSERT INTO eyries VALUES (3, 'eagle', true)");
+
+    String digests = "SELECT label, digest FROM system.loads WHERE label LIKE 'report%'";
+    assertThat(leo.run(digests)).containsExactly("report [1/1] share 1/2 0 for 7|");
+    assertThat(administrator.run(digests))
+        .containsExactly("report [1/1] share 1/2 c0ffee for 7|c0ffee");
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
@@ -42,6 +43,12 @@ public record SystemTables(
     GatewayServices services, AccessControl access, Supplier<Authority> reader) {
   /** The outermost tiles are unbounded, and are drawn up to here: past any map in metres. */
   private static final Box DRAWN = new Box(-0x1p30, -0x1p30, 0x1p30, 0x1p30);
+
+  /**
+   * The command {@code geoquilt load} puts a digest into the label of each share of a bulk load.
+   */
+  private static final Pattern DIGEST_OF_A_SHARE =
+      Pattern.compile("(\\] share \\d+/\\d+) \\p{XDigit}+");
 
   public List<SystemView> views() {
     return uncensoredViews().stream()
@@ -148,12 +155,12 @@ public record SystemTables(
       Authority authority = reader.get();
       boolean readsAll = Disclosure.canSeeLayout(authority, pin::snapshot);
       return services.catalog().loads().stream()
-          .map(load -> load(load, names, readsAll || mayCount(authority, load, namespace)));
+          .map(load -> load(load, names, readsAll || isOpenTo(authority, load, namespace)));
     }
   }
 
-  /** The rows of another's load would count hidden ones, unless its tables are known to be open. */
-  private boolean mayCount(Authority reader, LoadRecord load, Namespace namespace) {
+  /** A load's count tells of hidden rows, and its digest lets a reader try guesses at them. */
+  private boolean isOpenTo(Authority reader, LoadRecord load, Namespace namespace) {
     return (access.name().equals(load.user()) && reader.equals(access.authority()))
         || (!load.tables().isEmpty()
             && load.tables().stream()
@@ -166,18 +173,22 @@ public record SystemTables(
   }
 
   /** A load's tables are shown by their present names, without those that have been dropped. */
-  private static Object[] load(LoadRecord load, Map<Long, String> names, boolean counted) {
+  private static Object[] load(LoadRecord load, Map<Long, String> names, boolean isOpen) {
+    String label =
+        isOpen || load.label() == null
+            ? load.label()
+            : DIGEST_OF_A_SHARE.matcher(load.label()).replaceAll("$1 0");
     if (load.state() == LoadRecord.State.RUNNING) {
-      return row(load.label(), word(load.state()), null, null, null, null, null);
+      return row(label, word(load.state()), null, null, null, null, null);
     }
     List<String> tables = load.tables().stream().map(names::get).filter(Objects::nonNull).toList();
     return row(
-        load.label(),
+        label,
         word(load.state()),
         load.version(),
-        !counted || load.rows() == LoadRecord.UNKNOWN_ROWS ? null : load.rows(),
+        !isOpen || load.rows() == LoadRecord.UNKNOWN_ROWS ? null : load.rows(),
         load.user(),
-        load.digest(),
+        isOpen ? load.digest() : null,
         tables);
   }
 
