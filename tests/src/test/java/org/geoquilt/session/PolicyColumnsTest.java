@@ -31,6 +31,8 @@ class PolicyColumnsTest extends RightsFixture {
           correlated | EXISTS (SELECT FROM $_open o WHERE species = $.species AND NOT rare)
           derived    | species IN (SELECT species FROM (SELECT 'crow' AS species) s ORDER BY species)
           joined     | EXISTS (SELECT FROM $_open a JOIN $_open b ON b.species = public.$.species)
+          paired     | EXISTS (SELECT FROM (SELECT $.species) s NATURAL JOIN $_open)
+          converted  | EXISTS (WITH s AS (SELECT (SELECT species::text)) SELECT FROM s NATURAL JOIN $_open)
           whole      | $::text LIKE '%crow%' AND row($.*)::text LIKE '%crow%'
           """)
   void testPolicyFollowsRenames(String table, String condition) throws SQLException {
@@ -129,5 +131,12 @@ class PolicyColumnsTest extends RightsFixture {
     administrator.run("CALL system.restore_table('undone', '%s')".formatted(version));
 
     assertThat(ann.run("SELECT id FROM undone")).containsExactly("1");
+  }
+
+  @Test
+  void testStarInASubqueryKeepsTheTablesColumnNames() throws SQLException {
+    createGuarded("starred", "EXISTS (SELECT FROM (SELECT $.*) s NATURAL JOIN $_open)");
+
+    assertFails("0A000", administrator, "ALTER TABLE starred RENAME species TO kind");
   }
 }

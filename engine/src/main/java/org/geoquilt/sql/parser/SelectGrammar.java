@@ -90,6 +90,7 @@ final class SelectGrammar {
       nodes.noteAllColumns();
       return List.of(SqlIdentifier.star(NOWHERE));
     }
+    int start = tokens.position();
     SqlNode value = queries.expression();
     if (value instanceof SqlIdentifier columns && columns.isStar()) {
       return List.of(value);
@@ -107,6 +108,9 @@ final class SelectGrammar {
             || next.kind() == Kind.QUOTED_NAME
             || (next.kind() == Kind.WORD && Keywords.mayLabelWithoutAs(next.text()));
     String heading = labelled ? tokens.label() : nodes.headingOf(value);
+    if (!labelled) {
+      nodes.mentions().noteHeading(start, tokens.position(), heading);
+    }
     return List.of(NodeFactory.as(value, heading));
   }
 

@@ -1,8 +1,12 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.catalog.Grant;
@@ -20,6 +24,7 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
+import org.geoquilt.sql.tree.ColumnMentions.Heading;
 import org.geoquilt.sql.tree.ColumnMentions.Mention;
 import org.geoquilt.sql.tree.ColumnNames;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -62,10 +67,25 @@ public final class PolicyColumns {
     RelationalAlgebra.of(
         tree, nodes, new QueryPlanner(bindings.environment(), bindings).tablesOf(nodes));
 
-    for (Mention mention : nodes.mentions().of(RowSecurity.CANDIDATES).reversed()) {
-      replace(query.subList(mention.start(), mention.end()), mention.column(), table);
+    List<Mention> own = nodes.mentions().of(RowSecurity.CANDIDATES);
+    Map<Integer, Mention> byEnd = Maps.uniqueIndex(own, Mention::end);
+    for (int end = query.size(); end > 0; end--) {
+      // A subquery's column keeps its name, by which a NATURAL JOIN may match it.
+      Heading heading = nodes.mentions().headingBefore(end).orElse(null);
+      if (heading != null && own.stream().anyMatch(each -> lendsItsName(each, heading, table))) {
+        query.addAll(end, List.of(new Token(Token.Kind.WORD, "as"), token(heading.name())));
+      }
+      if (byEnd.containsKey(end)) {
+        replace(query.subList(byEnd.get(end).start(), end), byEnd.get(end).column(), table);
+      }
     }
     return Token.written(query.subList(start.size(), query.size()));
+  }
+
+  private static boolean lendsItsName(Mention mention, Heading heading, Table table) {
+    return mention.start() >= heading.start()
+        && mention.end() <= heading.end()
+        && heading.name().equals(Objects.requireNonNullElse(mention.column(), table.name()));
   }
 
   /** The name is a column or a star, with or without a qualifier, or else the table alone. */
@@ -167,10 +187,12 @@ public final class PolicyColumns {
         throw SqlException.unsupported("altering the type of a column that a policy uses");
       }
     }
-    if (!keepsItsMeaning(bound, altered, environment)) {
+    boolean keepsNames = BoundTable.whole(table).names().equals(BoundTable.whole(altered).names());
+    if ((!keepsNames && maySelectAllColumns(bound))
+        || !keepsItsMeaning(bound, altered, environment)) {
       throw SqlException.unsupported(
           "a name that means something else in policy \"%s\"".formatted(bound.name()),
-          "Choose another name, or qualify the policy's columns and change its aliases first.");
+          "Choose another name, or spell out and qualify the policy's columns first.");
     }
     return bound;
   }
@@ -184,5 +206,11 @@ public final class PolicyColumns {
       }
       return false;
     }
+  }
+
+  private static boolean maySelectAllColumns(Policy bound) {
+    List<Token> tokens = Lexer.tokens(bound.using() + " " + bound.check());
+    return tokens.stream().anyMatch(token -> token.is("select"))
+        && Collections.indexOfSubList(tokens, Lexer.tokens("$1 . *")) >= 0;
   }
 }

@@ -3,6 +3,7 @@ package org.geoquilt.sql.tree;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlIdentifier;
 
@@ -16,10 +17,14 @@ public final class ColumnMentions {
    */
   public record Mention(int start, int end, String table, String column) {}
 
+  /** An item of a select list that has no alias, and the name that it gets by default. */
+  public record Heading(int start, int end, String name) {}
+
   private record Span(int start, int end) {}
 
   private final IdentityHashMap<SqlIdentifier, Span> written = new IdentityHashMap<>(0);
   private final Map<Integer, Mention> resolved = new TreeMap<>();
+  private final Map<Integer, Heading> headings = new TreeMap<>();
   private boolean recording;
 
   /** Must be called before the query is parsed. */
@@ -33,6 +38,17 @@ public final class ColumnMentions {
       written.put(name, new Span(start, end));
     }
     return name;
+  }
+
+  public void noteHeading(int start, int end, String name) {
+    if (recording) {
+      headings.put(end, new Heading(start, end, name));
+    }
+  }
+
+  /** Returns the item without an alias that ends before the token at this position, if any. */
+  public Optional<Heading> headingBefore(int end) {
+    return Optional.ofNullable(headings.get(end));
   }
 
   public boolean isRecorded(SqlIdentifier name) {
