@@ -202,4 +202,31 @@ class OldSnapshotRightsTest extends RightsFixture {
 
     assertFails("40001", ann, "SELECT geom FROM entrusted");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          shown   | CREATE POLICY q ON $ USING (#) | GRANT SELECT ON $ TO ann | TABLE $
+          filled  | CREATE POLICY q ON $ USING (#) | GRANT INSERT ON $ TO ann | INSERT INTO $ VALUES (3)
+          changed | CREATE POLICY q ON $ USING (#) | GRANT UPDATE (id) ON $ TO ann | UPDATE $ SET id = 3
+          cleared | GRANT DELETE ON $ TO ann | CREATE POLICY q ON $ USING (#) | DELETE FROM $
+          """)
+  void testLaterRightDoesNotMeetAnEarlierPermit(
+      String table, String early, String late, String statement) throws SQLException {
+    String permitted = "current_user IN (TABLE $_permits)";
+    createNests(table, "false");
+    administrator.run(
+        ("REVOKE ALL ON $ FROM ann; CREATE TABLE $_permits AS SELECT 'ann' AS who; GRANT SELECT ON $_permits TO ann; "
+                + early)
+            .replace("#", permitted)
+            .replace("$", table));
+    ann.run(BEGIN);
+
+    administrator.run("DELETE FROM " + table + "_permits");
+    administrator.run(late.replace("#", permitted).replace("$", table));
+
+    assertFails("40001", ann, statement.replace("$", table));
+  }
 }

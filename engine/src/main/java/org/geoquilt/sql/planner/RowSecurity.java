@@ -71,6 +71,7 @@ public final class RowSecurity {
     Namespace namespace = user.environment().present().snapshot().namespace();
     Set<String> terms = new LinkedHashSet<>();
     for (Policy.Command command : commands) {
+      user.access().checkCanApplyPolicies(table, command);
       List<String> alternatives = new ArrayList<>();
       for (Policy policy : authority.policiesFor(command, table)) {
         if (!clause.apply(policy).isEmpty()) {

@@ -109,11 +109,43 @@ final class SnapshotRights {
           "The right is newer than the transaction. Begin another.",
           null);
     }
-    if ((hasLostValues || trustsChangedRows(now, states))
+    if (hasLostValues
         && !PolicyConditions.of(rights.authorityAt(role, states.pinned().version()), then)
             .passesAllOf(PolicyConditions.of(today, now))) {
       throw conflict("the policies of " + Authority.describe(table));
     }
+  }
+
+  /**
+   * A policy reads other tables as they were. If those have changed, it may pass a role that
+   * today's rows would not, so that role must have had the same rights for the command then.
+   */
+  void checkCanApplyPolicies(Table table, Policy.Command command, Authority today) {
+    CommittedStates states = states().orElse(null);
+    if (states == null
+        || !(states.then(table).orElse(null) instanceof Table then)
+        || !(states.now(table).orElse(null) instanceof Table now)
+        || !trustsChangedRows(now, states)) {
+      return;
+    }
+    Authority earlier = rights.authorityAt(role, states.pinned().version());
+    Privilege privilege = Privilege.valueOf(command.name());
+    boolean hadPrivilege =
+        wasReachable()
+            && (outer != null || earlier.canUse(states.pinned().namespace().schemaOf(then)))
+            && then.columnIds().ids().stream()
+                .allMatch(id -> earlier.has(privilege, then, id) || !today.has(privilege, now, id));
+    if (!hadPrivilege
+        || (earlier.isSubjectToPolicies(then)
+            && !conditions(earlier, command, then).equals(conditions(today, command, now)))) {
+      throw conflict("the rights on " + Authority.describe(table));
+    }
+  }
+
+  private static List<Policy> conditions(Authority role, Policy.Command command, Table table) {
+    return role.policiesFor(command, table).stream()
+        .map(each -> each.forRoles(_ -> false))
+        .toList();
   }
 
   /** Whether the table's policies read, at any depth, a table whose rows have changed since. */

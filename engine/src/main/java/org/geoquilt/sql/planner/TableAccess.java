@@ -195,6 +195,10 @@ final class TableAccess {
     return inner;
   }
 
+  void checkCanApplyPolicies(Table table, Policy.Command command) {
+    earlier.checkCanApplyPolicies(table, command, authority());
+  }
+
   void checkPoliciesFit(Table table) {
     earlier.checkPoliciesFit(table);
   }
