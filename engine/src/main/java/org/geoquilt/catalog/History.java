@@ -243,6 +243,21 @@ public record History(
             .toList());
   }
 
+  /** Sets {@link Revision#alteredFirst} for the objects that a version's commit has dropped so. */
+  public History withAlteredDrops(long version, Set<Long> oids) {
+    return oids.isEmpty()
+        ? this
+        : withRevisions(
+            revisions.stream()
+                .map(
+                    each ->
+                        each.version() == version && oids.contains(each.oid())
+                            ? new Revision(
+                                version, each.oid(), each.before(), each.keepsRows(), true)
+                            : each)
+                .toList());
+  }
+
   /** Takes dropped roles' rights out of the past, so that new roles of their names get none. */
   public History withoutRoles(Set<String> roles) {
     UnaryOperator<CatalogObject> disown =
@@ -255,7 +270,11 @@ public record History(
             .map(
                 each ->
                     new Revision(
-                        each.version(), each.oid(), each.before().map(disown), each.keepsRows()))
+                        each.version(),
+                        each.oid(),
+                        each.before().map(disown),
+                        each.keepsRows(),
+                        each.alteredFirst()))
             .toList());
   }
 

@@ -15,8 +15,19 @@ import org.geoquilt.storage.layer.ChangeLog;
  * @param before empty if the commit created the object
  * @param keepsRows whether the commit took the table's rows out of use, and they are still stored.
  *     Otherwise the table's log has only the storage and the floor, which say where to find them
+ * @param alteredFirst whether the commit dropped the object after changing its rights or its text,
+ *     so that {@code before} is not its last state
  */
-public record Revision(long version, long oid, Optional<CatalogObject> before, boolean keepsRows) {
+public record Revision(
+    long version,
+    long oid,
+    Optional<CatalogObject> before,
+    boolean keepsRows,
+    boolean alteredFirst) {
+  public Revision(long version, long oid, Optional<CatalogObject> before, boolean keepsRows) {
+    this(version, oid, before, keepsRows, false);
+  }
+
   /** Returns the record of a change, unless it changed only rows, which need none. */
   static Optional<Revision> of(long version, Namespace.Change change) {
     Revision revision =
@@ -65,7 +76,11 @@ public record Revision(long version, long oid, Optional<CatalogObject> before, b
 
   Revision with(Table table, boolean withRows) {
     return new Revision(
-        version, oid, Optional.of(table.withStatistics(TableStatistics.NONE)), withRows);
+        version,
+        oid,
+        Optional.of(table.withStatistics(TableStatistics.NONE)),
+        withRows,
+        alteredFirst);
   }
 
   /** A table's own hash is dear, and these two tell records apart. */
@@ -80,6 +95,7 @@ public record Revision(long version, long oid, Optional<CatalogObject> before, b
         && version == that.version
         && oid == that.oid
         && keepsRows == that.keepsRows
+        && alteredFirst == that.alteredFirst
         && before.equals(that.before);
   }
 }

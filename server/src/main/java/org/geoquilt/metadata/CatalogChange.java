@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
 
 /**
@@ -10,10 +11,16 @@ import org.geoquilt.catalog.Snapshot;
  * @param reliedOn the members on whose disks the decision counts. If one has restarted since it was
  *     read, the change is decided again.
  * @param restores whether its new definitions come from a backup
+ * @param alteredDrops the oids of the objects that it drops after a change of their rights or text
  */
-public record CatalogChange(Snapshot next, List<Member> reliedOn, boolean restores) {
+public record CatalogChange(
+    Snapshot next, List<Member> reliedOn, boolean restores, Set<Long> alteredDrops) {
   public CatalogChange {
     reliedOn = List.copyOf(reliedOn);
+  }
+
+  public CatalogChange(Snapshot next, List<Member> reliedOn, boolean restores) {
+    this(next, reliedOn, restores, Set.of());
   }
 
   public CatalogChange(Snapshot next, List<Member> reliedOn) {

@@ -93,7 +93,11 @@ public final class CatalogSpace {
       }
     }
     return Optional.of(
-        new CatalogChange(change.next().withNamespace(next), change.reliedOn(), change.restores()));
+        new CatalogChange(
+            change.next().withNamespace(next),
+            change.reliedOn(),
+            change.restores(),
+            change.alteredDrops()));
   }
 
   private static boolean grows(Namespace.Change change) {

@@ -36,7 +36,7 @@ final class CommitAttempt {
     this.versions = versions;
     var base = versions.load(head.value());
     DefinitionQuota.check(base.snapshot(), change);
-    writer = new VersionWriter(base, change.next());
+    writer = new VersionWriter(base, change);
     operations.add(
         new StoreOperation.Replace(
             CatalogEntries.HEAD, CatalogEntries.encode(writer.root()), head.revision()));

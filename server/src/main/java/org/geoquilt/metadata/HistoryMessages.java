@@ -103,7 +103,8 @@ final class HistoryMessages {
         CatalogProto.RevisionRun.Revision.newBuilder()
             .setVersion(revision.version())
             .setOid(revision.oid())
-            .setKeepsRows(revision.keepsRows());
+            .setKeepsRows(revision.keepsRows())
+            .setAlteredFirst(revision.alteredFirst());
     switch (revision.before().orElse(null)) {
       case Table table ->
           message
@@ -142,7 +143,11 @@ final class HistoryMessages {
         .map(
             stored ->
                 new Revision(
-                    stored.getVersion(), stored.getOid(), before(stored), stored.getKeepsRows()))
+                    stored.getVersion(),
+                    stored.getOid(),
+                    before(stored),
+                    stored.getKeepsRows(),
+                    stored.getAlteredFirst()))
         .toList();
   }
 

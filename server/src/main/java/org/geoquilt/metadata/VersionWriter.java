@@ -64,8 +64,8 @@ final class VersionWriter {
     version = CatalogVersion.of(root, Namespace.EMPTY, Map.of(), layout, Optional.empty());
   }
 
-  VersionWriter(CatalogVersion base, Snapshot decided) {
-    Snapshot next = committed(base, decided);
+  VersionWriter(CatalogVersion base, CatalogChange decided) {
+    Snapshot next = committed(base, decided.next());
     Map<Integer, CatalogPage> pages = new HashMap<>(base.pages());
     Set<Long> dropped = new HashSet<>();
     Set<Long> kept = new HashSet<>();
@@ -87,7 +87,9 @@ final class VersionWriter {
     }
     Optional<ChunkedEntry<History, Revision>> history = base.history();
     History recorded =
-        next.history().recording(base.number() + 1, base.snapshot().namespace(), next.namespace());
+        next.history()
+            .recording(base.number() + 1, base.snapshot().namespace(), next.namespace())
+            .withAlteredDrops(base.number() + 1, decided.alteredDrops());
     if (!recorded.equals(base.snapshot().history())) {
       history.stream().flatMap(ChunkedEntry::chunkIds).forEach(dropped::add);
       history =

@@ -39,6 +39,7 @@ class ResumedCursorTest extends RightsFixture {
       textBlock =
           """
           invoked   | ALTER VIEW $_inner SET (security_invoker)
+          revoked   | REVOKE ALL ON $_view FROM ann; DROP VIEW $_view
           given     | ALTER VIEW $_inner OWNER TO $_keeper
           replaced  | CREATE OR REPLACE VIEW $_inner AS SELECT * FROM $ WHERE NOT rare
           redefined | CREATE OR REPLACE FUNCTION $_shown(r boolean) RETURNS boolean RETURN NOT r
@@ -65,5 +66,20 @@ class ResumedCursorTest extends RightsFixture {
         """);
 
     assertThat(ann.run("FETCH c")).containsExactly("2");
+  }
+
+  @Test
+  void testCursorOutlivesASwapButNotAPolicyThatComesWithOne() throws SQLException {
+    for (String table : List.of("swapped", "closed")) {
+      createNests(table);
+      administrator.run("GRANT SELECT ON %s TO ann".formatted(table));
+      ann.run("DECLARE %1$s CURSOR WITH HOLD FOR TABLE %1$s".formatted(table));
+    }
+
+    administrator.run(
+        "ALTER TABLE swapped RENAME TO old; ALTER TABLE closed ENABLE ROW LEVEL SECURITY; DROP TABLE old, closed");
+
+    assertThat(ann.run("FETCH ALL swapped")).hasSize(2);
+    assertDenied(ann, "FETCH ALL closed");
   }
 }

@@ -307,6 +307,7 @@ public final class StatementRights {
     return latest.history().revisions().reversed().stream()
         .filter(revision -> revision.oid() == object.oid())
         .findFirst()
+        .filter(revision -> !revision.alteredFirst())
         .flatMap(Revision::before)
         .or(() -> Optional.of(object).filter(authority()::owns))
         .orElseThrow(() -> dropped(object));

@@ -127,6 +127,7 @@ public final class DefinitionEdits {
   }
 
   public void drop(UserFunction function) {
+    writes.noteLastState(function);
     writes.drop(function);
   }
 
@@ -136,11 +137,13 @@ public final class DefinitionEdits {
 
   /** The commit fails with 40001 unless the schema is empty by then. */
   public void drop(Schema schema) {
+    writes.noteLastState(schema);
     writes.drop(schema);
   }
 
   /** Drops a table or a view, with its indexes and the sequences that it owns. */
   public void drop(long table) {
+    writes.noteLastState(writes.edit(table).defined());
     sequencesOwnedBy(table).forEach(this::drop);
     remove(table, TableEdit.Kind.DROP);
   }

@@ -388,7 +388,8 @@ final class LoadCommitter {
             return new CatalogChange(
                 next,
                 writer.holders(staged, head.layout()).orElseThrow(QuorumLostException::new),
-                restores);
+                restores,
+                writes.alteredDrops());
           });
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;

@@ -15,6 +15,7 @@ import org.geoquilt.storage.layer.ChangeLog;
 
 /** A load's write set: what it does to each table, on top of the snapshot that it reads. */
 final class WriteSet {
+  private final Set<Long> alteredDrops = new HashSet<>();
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
 
@@ -71,6 +72,31 @@ final class WriteSet {
   /** The table's edit, for removing all the rows that the load sees now. */
   TableEdit seen(long table) {
     return base.table(table).map(edit(table)::havingSeen).orElseGet(() -> edit(table));
+  }
+
+  /** Is told an object's last state before it is dropped, since no version will have that. */
+  void noteLastState(CatalogObject last) {
+    if (base.namespace()
+        .object(last.oid())
+        .filter(stored -> !showsTheSame(stored, last))
+        .isPresent()) {
+      alteredDrops.add(last.oid());
+    } else {
+      alteredDrops.remove(last.oid());
+    }
+  }
+
+  private static boolean showsTheSame(CatalogObject stored, CatalogObject last) {
+    return stored instanceof Table one && last instanceof Table other
+        ? one.owner().equals(other.owner())
+            && one.protection().equals(other.protection())
+            && one.view().equals(other.view())
+        : stored.equals(last);
+  }
+
+  /** Returns the oids of the dropped objects whose rights or text the load had changed. */
+  Set<Long> alteredDrops() {
+    return Set.copyOf(alteredDrops);
   }
 
   /** Returns the rows on which the edits rely. */
