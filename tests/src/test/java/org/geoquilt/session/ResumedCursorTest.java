@@ -39,7 +39,6 @@ class ResumedCursorTest extends RightsFixture {
       textBlock =
           """
           invoked   | ALTER VIEW $_inner SET (security_invoker)
-          revoked   | REVOKE ALL ON $_view FROM ann; DROP VIEW $_view
           given     | ALTER VIEW $_inner OWNER TO $_keeper
           replaced  | CREATE OR REPLACE VIEW $_inner AS SELECT * FROM $ WHERE NOT rare
           redefined | CREATE OR REPLACE FUNCTION $_shown(r boolean) RETURNS boolean RETURN NOT r
@@ -81,5 +80,14 @@ class ResumedCursorTest extends RightsFixture {
 
     assertThat(ann.run("FETCH ALL swapped")).hasSize(2);
     assertDenied(ann, "FETCH ALL closed");
+  }
+
+  @Test
+  void testRevokeCountsThoughItsViewIsDroppedWithIt() throws SQLException {
+    declare("revoked");
+
+    administrator.run("REVOKE ALL ON revoked_view FROM ann; DROP VIEW revoked_view");
+
+    assertDenied(ann, "FETCH c");
   }
 }

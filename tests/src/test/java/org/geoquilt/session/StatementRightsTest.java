@@ -111,6 +111,7 @@ class StatementRightsTest extends RightsFixture {
       CALL system.close_restored('ann.nests')
       CALL system.restore_audit()
       CALL system.restore_labels()
+      CALL system.restore_plain_labels()
       CALL system.define('schema', 'made', 'CREATE SCHEMA made')
       CALL system.define('table', 'made', 'CREATE TABLE made (id int)')
       CALL system.define('view', 'made', 'CREATE VIEW made (n) AS SELECT 1')
