@@ -33,6 +33,11 @@ class HiddenOrderTest extends RightsFixture {
           refreshed | 12 | CREATE MATERIALIZED VIEW $ AS SELECT id, 0 AS n FROM $_all WITH NO DATA; REFRESH MATERIALIZED VIEW $
           inserted  | 12 | CREATE TABLE $ (id int, day date, n serial); INSERT INTO $ SELECT id, '2020-01-01' FROM $_all
           merged    | 12 | CREATE TABLE $ (id int, n serial); MERGE INTO $ t USING $_all s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)
+          grouped   | 12 | CREATE TABLE $ AS SELECT min(id) AS id, 0 AS n, '{}'::json FROM $_all GROUP BY geom
+          ordinates | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS SELECT nextval('$_n') AS n, min(id) AS id FROM $_all GROUP BY ST_X(geom)
+          sorted    | 12 | CREATE TABLE $ AS SELECT min(id) AS id, 0 AS n FROM $_all GROUP BY geom ORDER BY count(*)
+          unique    | 12 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT DISTINCT geom, id FROM $_all) d
+          united    | 12 | CREATE VIEW $ AS SELECT geom, id, 0 AS n FROM $_all UNION SELECT geom, id, 0 FROM $_all
           drawn     | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS SELECT id, nextval('$_n') AS n FROM $_all
           """)
   void orderDoesNotDependOnHiddenPlaces(String name, int rows, String script) throws SQLException {

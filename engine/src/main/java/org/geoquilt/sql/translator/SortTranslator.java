@@ -32,16 +32,18 @@ import org.geoquilt.sql.tree.CallMeaning;
 
 /** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
 record SortTranslator(RelationTranslator relations, LogicalSort node) {
-  /** Returns a query's rows as if it ended in an ORDER BY of its whole logical order. */
+  /** Returns a query's rows as if it ended in an ORDER BY of its {@link DiscreetOrder}. */
   static Plan inLogicalOrder(RelationTranslator relations, RelNode query) {
     OrderedPlan untyped = relations.translate(query, true);
     OrderedPlan rows = untyped.typed();
+    List<SortKey> order = DiscreetOrder.of(rows, query, relations.bindings());
     boolean isSorted =
-        rows.order().isEmpty()
-            || (query instanceof LogicalSort sort
+        order.isEmpty()
+            || (order.equals(rows.order())
+                && query instanceof LogicalSort sort
                 && !sort.getCollation().getFieldCollations().isEmpty());
     return PlanBuilder.project(
-        isSorted ? rows.plan() : sorted(query, rows.plan(), rows.order(), Long.MAX_VALUE),
+        isSorted ? rows.plan() : sorted(query, rows.plan(), order, Long.MAX_VALUE),
         withLiterals(untyped, rows.columns(), List.of()));
   }
 

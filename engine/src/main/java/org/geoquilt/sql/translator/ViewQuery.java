@@ -24,6 +24,7 @@ import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
@@ -58,10 +59,11 @@ public record ViewQuery(
       case ROWS_AND_ORDER -> {
         // A LIMIT in the view must not take the rows that come first by place either.
         OrderedPlan keyed = rows(user.repeatableIf(true), true);
+        List<SortKey> order = DiscreetOrder.of(keyed, root, bindings);
         yield OrderedPlan.project(
-            Fence.securityBarrier(keyed.plan(), keyed.order()),
+            Fence.securityBarrier(keyed.plan(), order),
             keyed.columns(),
-            ordered ? keyed.order() : List.of());
+            ordered ? order : List.of());
       }
     };
   }
