@@ -2,6 +2,9 @@ package org.geoquilt.metadata;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -10,7 +13,7 @@ import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -44,22 +47,29 @@ public final class RoleReferences {
     History history = head.history();
     Set<String> created =
         roles.stream().filter(new RoleGraph(after)::exists).collect(Collectors.toSet());
-    return head.withHistory(created.isEmpty() ? history : history.withoutRoles(created));
+    return head.withNamespace(withoutInTemporaries(roles, head.namespace()))
+        .withHistory(created.isEmpty() ? history : history.withoutRoles(created));
   }
 
-  /**
-   * Fails with 2BP01 if an object names one of the roles. A user's own temporary objects do not
-   * count, since they end with that user's sessions.
-   */
-  public static void checkUnused(Set<String> roles, Accounts before, Namespace namespace) {
-    for (Schema schema : namespace.schemas()) {
-      if (!schema.isTemporary() || !roles.contains(schema.owner())) {
-        checkUnused(roles, before, schema);
-        namespace.relationsIn(schema.oid()).stream()
-            .filter(relation -> !(relation instanceof Index))
-            .forEach(relation -> checkUnused(roles, before, relation));
+  /** No session may keep a role from being dropped, so its objects fall back to its own user. */
+  private static Namespace withoutInTemporaries(Set<String> roles, Namespace namespace) {
+    List<CatalogObject> changed = new ArrayList<>();
+    for (Relation each : namespace.relations()) {
+      if (!(each instanceof Index)
+          && namespace.isTemporary(each)
+          && !Collections.disjoint(each.namedRoles(), roles)) {
+        String owner =
+            roles.contains(each.owner()) ? namespace.schemaOf(each).owner() : each.owner();
+        changed.add(
+            each.withRights(owner, each.protection().forRoles(role -> !roles.contains(role))));
       }
     }
+    return namespace.replace(List.of(), changed);
+  }
+
+  /** Fails with 2BP01 if a lasting object names one of the roles. */
+  public static void checkUnused(Set<String> roles, Accounts before, Namespace namespace) {
+    namespace.lastingObjects().forEach(object -> checkUnused(roles, before, object));
   }
 
   private static void checkUnused(Set<String> roles, Accounts before, CatalogObject object) {

@@ -61,11 +61,18 @@ class NamesakeTest extends RightsFixture {
   }
 
   @Test
-  void testRoleStaysWhileAnothersSessionHasItsTemporaryView() throws SQLException {
+  void testTemporaryObjectsNeitherKeepARoleNorPassToItsNamesake() throws SQLException {
+    createNests("watched");
     administrator.run("CREATE ROLE crew; GRANT crew TO ann");
-    ann.run("SET ROLE crew; CREATE TEMP VIEW lookout AS SELECT 1");
+    ann.run("CREATE TEMP TABLE notes (id int PRIMARY KEY); GRANT SELECT ON notes TO crew");
+    ann.run(
+        "SET ROLE crew; CREATE TEMP VIEW lookout AS TABLE watched; GRANT SELECT ON lookout TO ann; RESET ROLE");
 
-    assertFails("2BP01", administrator, "DROP ROLE crew");
+    administrator.run("DROP ROLE crew");
+    administrator.run("CREATE ROLE crew IN ROLE reader");
+
+    assertDenied(ann, "TABLE lookout");
+    assertThat(ann.run("INSERT INTO notes VALUES (1) RETURNING id")).containsExactly("1");
   }
 
   @Test
