@@ -22,6 +22,7 @@ class RefreshSettingsTest extends RightsFixture {
           """
           named    | SELECT current_setting('app.key', true)
           computed | SELECT current_setting(concat('app.', 'KEY'), true)
+          padded   | SELECT current_setting('app.key'::char(9), true)
           known    | SELECT current_setting('application_name')
           listed   | SELECT setting FROM pg_settings WHERE name = 'application_name'
           """)
@@ -55,5 +56,18 @@ class RefreshSettingsTest extends RightsFixture {
     administrator.run("SET app.year = '2026'; REFRESH MATERIALIZED VIEW yearly");
 
     assertThat(administrator.run("TABLE yearly")).containsExactly("2026");
+  }
+
+  @Test
+  void testRefreshUsesSequencesAsTheViewsOwner() throws SQLException {
+    administrator.run("CREATE SEQUENCE rings; SELECT nextval('rings')");
+    ann.run("CREATE MATERIALIZED VIEW moved AS SELECT setval('public.rings', 7) WITH NO DATA");
+    ann.run("CREATE MATERIALIZED VIEW peeked AS SELECT lastval() WITH NO DATA");
+
+    assertDenied(administrator, "REFRESH MATERIALIZED VIEW ann.moved");
+    assertDenied(administrator, "REFRESH MATERIALIZED VIEW ann.peeked");
+
+    administrator.run("GRANT UPDATE ON rings TO ann; REFRESH MATERIALIZED VIEW ann.moved");
+    assertThat(ann.run("TABLE moved")).containsExactly("7");
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Grant;
@@ -59,6 +60,10 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   private Long lastDrawn;
 
   private Transaction transaction;
+
+  /** This is the session's role, or in a refresh the view's owner. */
+  private Supplier<Authority> caller;
+
   private Namespace namespace;
 
   /** The latest definitions, once a statement on an older snapshot has needed them. */
@@ -80,7 +85,8 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   }
 
   /** Says where the calls from now on are made. Numbers that a failed statement left are lost. */
-  public synchronized void enter(Transaction current) {
+  public synchronized void enter(Transaction current, Supplier<Authority> caller) {
+    this.caller = caller;
     transaction = current;
     namespace = current.definitions().namespace();
     blocks.clear();
@@ -162,7 +168,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   /** As in PostgreSQL, who may write an identity column needs no privilege on its sequence. */
   private boolean mayFillIdentity(Sequence sequence) {
-    Authority authority = transaction.access().authority();
+    Authority authority = caller.get();
     return sequence
         .ownedBy()
         .filter(Sequence.OwnedBy::identity)
@@ -179,7 +185,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
   }
 
   private boolean has(Privilege privilege, Sequence sequence) {
-    return transaction.access().authority().has(privilege, withLatestRights(sequence));
+    return caller.get().has(privilege, withLatestRights(sequence));
   }
 
   /** An older snapshot must not keep a revoked privilege alive. */
@@ -240,10 +246,7 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   @Override
   public synchronized long setval(long oid, long value, boolean called) {
-    transaction
-        .access()
-        .authority()
-        .checkHas(Privilege.UPDATE, withLatestRights(require(oid)), Grant.WHOLE);
+    caller.get().checkHas(Privilege.UPDATE, withLatestRights(require(oid)), Grant.WHOLE);
     Sequence sequence = current(oid);
     SequenceOptions options = sequence.options();
     if (!options.contains(value)) {

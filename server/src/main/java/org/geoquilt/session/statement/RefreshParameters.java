@@ -59,7 +59,9 @@ final class RefreshParameters {
     if (!function.equals("current_setting") || arguments.isEmpty()) {
       return;
     }
-    if (!(arguments.getFirst() instanceof Expr.Constant(String name, Type _))) {
+    // Any other argument may become another name when it is converted to text.
+    if (!(arguments.getFirst() instanceof Expr.Constant(String name, Type type)
+        && (type == Type.TEXT || type == Type.UNKNOWN))) {
       refuseToStranger("parameters");
     } else if (!ownLiterals.contains(name) && isPrivateAndSet(name)) {
       refuseToStranger(name);

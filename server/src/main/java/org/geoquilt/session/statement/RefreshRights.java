@@ -11,6 +11,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.planner.StatementRights;
@@ -45,20 +46,25 @@ final class RefreshRights {
         texts.stream()
             .filter(text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
             .toList();
-    foreign.forEach(RefreshRights::checkMovesNoSequence);
+    foreign.forEach(RefreshRights::checkUsesNoSequence);
     authors = foreign.stream().map(text -> ofOwner.authorityOf(text.owningRole())).toList();
   }
 
   /** A function cannot do that in any case. */
-  private static void checkMovesNoSequence(Relation text) {
+  private static void checkUsesNoSequence(Relation text) {
     if (text instanceof Table inner
         && Lexer.tokens(inner.view().orElseThrow().query()).stream()
-            .anyMatch(token -> token.names("nextval") || token.names("setval"))) {
+            .anyMatch(
+                token -> token.names(token.text()) && SequenceCalls.isFunction(token.text()))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "%s of \"%s\" would move a sequence with another's rights"
+          "%s of \"%s\" would use a sequence with another's rights"
               .formatted(Authority.describe(text), text.owningRole()));
     }
+  }
+
+  Authority owner() {
+    return ofOwner.authority();
   }
 
   /** Returns the authority by which the catalogs decide what to hide. */

@@ -219,7 +219,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   /** The session's sequences, ready for this statement's draws. */
   public SessionSequences sequences() {
-    sequences.enter(transaction);
+    sequences.enter(
+        transaction, refresh != null ? refresh::owner : transaction.access()::authority);
     return sequences;
   }
 
