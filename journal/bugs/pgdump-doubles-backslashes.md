@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Then** an independent test of the fix found that the quoted body of a function ignored the setting. A body that the setting would change is now refused while it is off. `QueryFunctionsTest.testQuotedBodyWithBackslashesNeedsConformingStrings` failed without this.
+**Then** an independent test of the fix found that the quoted body of a function ignored the setting. It now follows its caller's. A view or a policy refuses a body that the setting would change, since a reader could otherwise undo its masking. `QueryFunctionsTest.testQuotedBodyFollowsConformingStrings` failed without this.

@@ -88,11 +88,13 @@ class QueryFunctionsTest {
   }
 
   @Test
-  void testQuotedBodyWithBackslashesNeedsConformingStrings() throws SQLException {
+  void testQuotedBodyFollowsConformingStrings() throws SQLException {
     sql.run("CREATE FUNCTION slashes() RETURNS text LANGUAGE sql AS $$SELECT '\\\\'$$");
     sql.run("CREATE FUNCTION slash() RETURNS text LANGUAGE sql AS $$SELECT E'\\\\'$$");
+    sql.run("CREATE VIEW slashed AS SELECT slashes()");
     sql.run("SET standard_conforming_strings = off");
-    assertThat(sql.failure("SELECT slashes()")).isEqualTo("0A000");
+    assertThat(sql.run("SELECT slashes()")).containsExactly("\\");
+    assertThat(sql.failure("TABLE slashed")).isEqualTo("0A000");
     assertThat(sql.run("SELECT slash()")).containsExactly("\\");
   }
 

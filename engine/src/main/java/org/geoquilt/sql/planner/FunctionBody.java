@@ -47,7 +47,9 @@ final class FunctionBody {
     this.names = names;
     definition =
         FunctionDefinition.of(
-            FunctionText.current(function, names.environment().snapshot().namespace()));
+            FunctionText.current(
+                names.isOfStoredText() ? function : asTheSessionReadsIt(),
+                names.environment().snapshot().namespace()));
     nodes = parse(definition.body());
   }
 
@@ -306,20 +308,33 @@ final class FunctionBody {
             .flatMap(computed -> computed.columns().stream());
   }
 
-  private boolean dependsOnConformingStrings() {
-    List<Token> text = Lexer.tokens(function.definition());
-    return IntStream.range(1, text.size())
-        .filter(at -> text.get(at - 1).is("as") && text.get(at).kind() == Token.Kind.STRING)
-        .mapToObj(at -> text.get(at).text())
-        .anyMatch(quoted -> !Lexer.tokens(quoted, false).equals(Lexer.tokens(quoted)));
+  /** As in PostgreSQL, a quoted body follows its caller's standard_conforming_strings. */
+  private UserFunction asTheSessionReadsIt() {
+    if (names.environment().hasConformingStrings()) {
+      return function;
+    }
+    List<Token> text = new ArrayList<>(Lexer.tokens(function.definition()));
+    for (int at = 1; at < text.size(); at++) {
+      if (text.get(at - 1).is("as") && text.get(at).kind() == Token.Kind.STRING) {
+        List<Token> escaped = Lexer.tokens(text.get(at).text(), false);
+        if (!escaped.equals(Lexer.tokens(text.get(at).text()))) {
+          text.set(at, new Token(Token.Kind.STRING, Token.written(escaped)));
+          return new UserFunction(function.identity(), Token.written(text), function.sources());
+        }
+      }
+    }
+    return function;
   }
 
   /** Fails unless the statement's role may run it, and it leaves the caller's session alone. */
   void checkCanRun(StatementRights rights) {
     rights.require(Privilege.EXECUTE, function);
-    if (!names.environment().hasConformingStrings() && dependsOnConformingStrings()) {
+    // A reader must not change what a view or a policy hides.
+    if (names.isOfStoredText() && !asTheSessionReadsIt().equals(function)) {
       throw SqlException.unsupported(
-          "calling " + function.name() + " while standard_conforming_strings is off",
+          "calling "
+              + function.name()
+              + " from stored SQL while standard_conforming_strings is off",
           "Write its strings that have backslashes as E'...'.");
     }
     for (CallSite call : calls()) {
