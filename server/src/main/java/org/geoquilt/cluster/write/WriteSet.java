@@ -87,7 +87,7 @@ final class WriteSet {
   }
 
   private static boolean showsTheSame(CatalogObject stored, CatalogObject last) {
-    return stored instanceof Table one && last instanceof Table other
+    return (stored instanceof Table one && last instanceof Table other)
         ? one.owner().equals(other.owner())
             && one.protection().equals(other.protection())
             && one.view().equals(other.view())
