@@ -13,7 +13,7 @@
 - If the call helps to choose the rows, the statement's query runs once more after that write, and must find no other row.
 - A call that PostgreSQL evaluates once, such as `(SELECT f())`, is right for any number of rows. One in `RETURNING` is right for none.
 
-An `UPDATE` or `DELETE` that has waited for a lock, and calls a volatile function that reads a table, runs again as a whole. The function then sees the commit that it waited for.
+An `UPDATE` or `DELETE` that has waited for a lock, and calls a volatile function that reads a table, tests its rows again on the latest tables. The function so sees the commit that it waited for.
 
 | option | verdict |
 |---|---|

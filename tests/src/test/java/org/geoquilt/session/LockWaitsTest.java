@@ -117,6 +117,9 @@ class LockWaitsTest {
             + " # UPDATE @ SET n = (SELECT count(*) FROM @ o WHERE o.id <= @.id) + 10 # 1|11 2|12 3|3",
         "UPDATE @ SET n = 5; INSERT INTO @ VALUES (0, 0)"
             + " # UPDATE @ SET n = (SELECT count(*) FROM @ o WHERE o.id <= @.id) + 10 # 0|0 1|11 2|12",
+        "UPDATE @ SET n = 5; INSERT INTO @ VALUES (3, 3) # DELETE FROM @ WHERE random() < 2 # 3|3",
+        "UPDATE @ SET n = 5 # UPDATE @ SET n = (SELECT 10 * o.n FROM @ o"
+            + " ORDER BY ST_Point(o.id, 0) <-> ST_Point(@.id, 0) LIMIT 1) # 1|10 2|20",
         "UPDATE @ SET n = n + 1; TABLE @ # DELETE FROM @ WHERE n = 2 # 1|2 2|3",
         "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (2, 2) # DELETE FROM @ WHERE n = 2 # 1|1 2|2",
         "UPDATE @ SET id = id + 2; UPDATE @ SET id = id + 2; INSERT INTO @ VALUES (1, 0) # UPDATE @ SET n = n + 10 # 1|0 5|11 6|12",
@@ -140,7 +143,7 @@ class LockWaitsTest {
       delimiter = '#',
       value = {
         "DELETE FROM t USING plain p WHERE p.n = t.n # 1|2",
-        "DELETE FROM t WHERE n IN (SELECT n FROM plain) # 1|2",
+        "UPDATE t SET n = 0 WHERE n IN (SELECT n FROM plain p WHERE p.id >= t.id) # 1|0 2|0",
         "UPDATE t SET n = 10 * p.id FROM plain p WHERE p.n = t.n # 1|2 2|20",
         "UPDATE t SET n = 10 * q.id FROM plain p, plain q WHERE p.id = t.id AND q.n = t.n # 1|2 2|20",
         "UPDATE t SET n = 0 FROM plain p"
@@ -187,6 +190,43 @@ class LockWaitsTest {
     ann.run("COMMIT");
     waiting.get();
     assertThat(rowsOf("t")).isEqualTo("1|4 2|2");
+  }
+
+  @Test
+  void testWaiterWithAVolatileFunctionSparesLaterRows() throws Exception {
+    ann.run("CREATE FUNCTION size() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM plain'");
+    ann.run("BEGIN; " + INCREMENT + "; INSERT INTO t VALUES (3, 3)");
+    Future<?> waiting = startWaiting(bob, "DELETE FROM t WHERE size() > 0", 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo("3|3");
+  }
+
+  @Test
+  void testPolicyIsTestedAnewForAChangedRow() throws Exception {
+    ann.run("CREATE ROLE ranger");
+    ann.run("GRANT ALL ON t, plain TO ranger; ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    ann.run("CREATE POLICY known ON t USING (EXISTS (SELECT FROM plain p WHERE p.n = t.n))");
+    ann.run("BEGIN; UPDATE t SET n = 3 - n");
+    Future<?> update = startWaiting(bob, "SET ROLE ranger; UPDATE t SET id = 7 WHERE id = 1", 1);
+    Future<?> deletion =
+        startWaiting(
+            eve, "SET ROLE ranger; DELETE FROM t USING plain p WHERE p.id = t.id AND p.n = 2", 2);
+    ann.run("COMMIT");
+    update.get();
+    deletion.get();
+    assertThat(rowsOf("t")).isEqualTo("7|2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP INDEX one_id", "DROP SEQUENCE large_id_seq CASCADE"})
+  void testDropOfAKeyOrADefaultWaitsForWriters(String drop) throws Exception {
+    ann.run("CREATE TABLE large (id serial, n int); CREATE UNIQUE INDEX one_id ON large (id)");
+    ann.run("BEGIN; INSERT INTO large (n) VALUES (5)");
+    Future<?> waiting = startWaiting(bob, drop, 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("large")).isEqualTo("1|5");
   }
 
   @Test

@@ -87,6 +87,7 @@ class VolatileReadsTest {
         "DELETE FROM t WHERE false RETURNING size() # 1|0 2|0",
         "INSERT INTO t VALUES (3, next_n()) RETURNING n, lookup() # 1|0 2|0 3|1",
         "INSERT INTO t SELECT 3, 0 WHERE size() < 9 # 1|0 2|0 3|0",
+        "INSERT INTO t SELECT n, 0 FROM other WHERE size() < n # 1|0 2|0 7|0",
         "INSERT INTO t SELECT n, next_n() FROM other # 1|0 2|0 7|1",
         "INSERT INTO t SELECT i + 2, 0 FROM ids() i # 1|0 2|0 3|0 4|0",
         "INSERT INTO t VALUES (2, next_n()) ON CONFLICT (id) DO UPDATE SET n = next_n() # 1|0 2|1",

@@ -83,6 +83,12 @@ public final class VolatileReads {
             .anyMatch(body -> isVolatile(body) && !body.isExpression());
   }
 
+  /** Whether a query may have a call that helps to choose its rows. */
+  public static boolean mayChooseRows(Statement.Query query, NameResolver names) {
+    return query.tokens().stream().anyMatch(token -> token.is("select"))
+        && readsLatestRows(query, names);
+  }
+
   private static boolean isVolatile(FunctionBody body) {
     return body.definition.volatility().equals("volatile");
   }

@@ -2,9 +2,11 @@ package org.geoquilt.session.ddl;
 
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationKind;
+import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.session.dml.TableLocks;
@@ -25,11 +27,19 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
           take(statement, "ALTER " + alter.kind().keywords(), () -> named(alter.name()));
       case Statement.CreateIndex create when create.index() instanceof TableRule.Key ->
           take(statement, "CREATE INDEX", () -> named(create.table()));
-      case Statement.Drop drop when drop.kind() == RelationKind.TABLE ->
-          take(statement, "DROP TABLE", () -> drop.names().stream().flatMap(this::named));
+      case Statement.Drop drop
+          when drop.kind() != RelationKind.FUNCTION
+              && (drop.cascade() || drop.kind() != RelationKind.SEQUENCE) ->
+          take(
+              statement,
+              "DROP " + drop.kind().keywords(),
+              () -> drop.names().stream().flatMap(this::named).flatMap(this::changedByDropOf));
       case Statement.DropGeometryTable function -> take(function.drop());
       case Statement.DropSchema drop when drop.cascade() ->
-          take(statement, "DROP SCHEMA", () -> drop.names().stream().flatMap(this::inSchema));
+          take(
+              statement,
+              "DROP SCHEMA",
+              () -> drop.names().stream().flatMap(this::inSchema).flatMap(this::changedByDropOf));
       default -> {}
     }
   }
@@ -47,6 +57,16 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
               .map(Table.class::cast)
               .toList();
         });
+  }
+
+  private Stream<? extends Relation> changedByDropOf(Relation dropped) {
+    Namespace namespace = context.snapshot().namespace();
+    return switch (dropped) {
+      case Index index when index.rule() instanceof TableRule.Key ->
+          namespace.table(index.table()).stream();
+      case Sequence sequence -> namespace.dependents(sequence.oid()).stream();
+      default -> Stream.of(dropped);
+    };
   }
 
   private Stream<Relation> named(TableName name) {

@@ -91,6 +91,7 @@ public final class ChangeExecution {
     Statement.Change change = statement.withoutReturning();
     Optional<Snapshot> before =
         change instanceof Statement.Insert
+                && !VolatileReads.mayChooseRows(change.query(), context.names())
             ? Optional.empty()
             : Optional.of(context.transaction().contents());
     long count = write(change, returning);
@@ -128,20 +129,21 @@ public final class ChangeExecution {
       return count;
     }
     isOutdated = true;
-    Optional<RowChanges> narrowed = outdated.candidates().flatMap(recheck::narrowedTo);
-    if (narrowed.isEmpty() || VolatileReads.readsLatestRows(change.query(), context.names())) {
+    if (outdated.candidates().isEmpty()) {
       return count;
     }
+    StatementLocks.Candidates candidates = outdated.candidates().get();
+    RowChanges narrowed = recheck.narrowedTo(candidates, change, context.names());
     undo.run();
     returning.ifPresent(Returning::clear);
     context.invalidShapes().reset();
     transaction.moveToLatestSnapshot();
     Optional<Snapshot> snapshot = recheck.snapshotWith(transaction.contents());
-    long[] untouched = outdated.candidates().orElseThrow().untouched();
+    long[] untouched = candidates.untouched();
     if (snapshot.isPresent()
         && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
       written = new WrittenItems(table.id());
-      count = load.recording(written, prepareWrite(change, narrowed.get(), snapshot, returning));
+      count = load.recording(written, prepareWrite(change, narrowed, snapshot, returning));
       isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
     }
     return count;

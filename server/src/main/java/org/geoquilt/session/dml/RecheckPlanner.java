@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
@@ -15,25 +16,30 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
 
 /**
  * Rewrites one plan for a {@link RowRecheck}. The scan of the target gives the latest versions of
  * the candidates, and all other scans read the earlier snapshot. A candidate is joined only to
- * partners that it had before, so the terms of a join must hold for both of its versions.
+ * partners that it had before, so the terms of a join must hold for both of its versions. That
+ * applies only to FROM and USING. Subqueries and policies are tested anew.
  */
 final class RecheckPlanner {
   /** Marks the id of a table as it was before. No id of a storage has this bit. */
   static final long BEFORE = 1L << 60;
 
-  /** The origin of a column of another table in FROM or USING, or of a semi-join's right side. */
+  /** The origin of a column of another table in FROM or USING. */
   private static final int PARTNER = -1;
 
   /** The origin of any other value, such as that of a subquery. */
@@ -64,14 +70,28 @@ final class RecheckPlanner {
   /** The scan whose rows the statement changes. It is null until it is found. */
   private Scan target;
 
+  /** Whether the next semi-join on the way down stands for the USING of a DELETE. */
+  private boolean expectsUsing;
+
   RecheckPlanner(StatementLocks.Candidates candidates, Snapshot before) {
     this.candidates = candidates;
     this.before = before;
   }
 
   /** Where the target's scan cannot be told from the others, all of them read the latest rows. */
-  Plan plan(Plan changes, int id) {
+  Plan plan(Plan changes, int id, boolean hasUsing) {
+    expectsUsing = hasUsing;
     return narrow(changes, id).map(Narrowed::plan).orElseGet(() -> onlyCandidates(changes, id));
+  }
+
+  /** Keeps a plan over the latest rows to the candidates, and to the others that it had seen. */
+  Plan withoutLaterRows(Plan changes, int id, Table table) {
+    Plan seen =
+        earlier(
+            new Scan(
+                table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE));
+    return equiJoin(
+        JoinKind.SEMI, changes, id, new Union(List.of(seen, ids(List.of(candidates.latest())))), 0);
   }
 
   /**
@@ -96,15 +116,33 @@ final class RecheckPlanner {
               .map(
                   rows ->
                       keepingPartners(rows.extendedTo(over(plan, rows), COMPUTED), id, condition));
-      case Fence(Plan input, _) ->
-          narrow(input, id).map(rows -> rows.extendedTo(over(plan, rows), COMPUTED));
-      case Window window when id < PlanBuilder.width(window.input()) ->
-          narrow(window.input(), id).map(rows -> rows.extendedTo(over(plan, rows), COMPUTED));
+      case Fence _, Sort _, Window _, Generate _
+          when id < PlanBuilder.width(plan.inputs().getFirst()) ->
+          narrow(plan.inputs().getFirst(), id)
+              .map(rows -> rows.extendedTo(over(plan, rows), COMPUTED));
+      case NearestJoin join when id < PlanBuilder.width(join.left()) ->
+          narrow(join.left(), id)
+              .map(
+                  rows ->
+                      rows.extendedTo(
+                          new NearestJoin(
+                              join.kind(),
+                              rows.plan(),
+                              asBefore(join.right()),
+                              join.condition(),
+                              join.distance(),
+                              join.tieBreaks(),
+                              join.count()),
+                          COMPUTED));
+      case Join join when join.kind() == JoinKind.SEMI && expectsUsing -> {
+        expectsUsing = false;
+        yield narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id, true));
+      }
       case Aggregate groups when columnsOf(groups).get(id) != COMPUTED ->
           narrow(groups.input(), columnsOf(groups).get(id))
               .map(rows -> rows.under(over(plan, rows), columnsOf(groups).stream()));
       case Join join when id < PlanBuilder.width(join.left()) ->
-          narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id));
+          narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id, false));
       case Join join ->
           narrow(join.right(), id - PlanBuilder.width(join.left()))
               .map(rows -> joinAsRight(join, rows, id));
@@ -133,17 +171,15 @@ final class RecheckPlanner {
         .toList();
   }
 
-  private Narrowed joinAsLeft(Join join, Narrowed left, int id) {
+  private Narrowed joinAsLeft(Join join, Narrowed left, int id, boolean isUsing) {
     Join joined = new Join(join.kind(), left.plan(), asBefore(join.right()), join.condition());
     // A dependent join computes its right side anew, from the values of the target's rows.
-    if (readsTarget(join.right())) {
+    if (readsTarget(join.right()) || !(isUsing || join.kind() == JoinKind.INNER)) {
       return left.extendedTo(joined, COMPUTED);
     }
-    return switch (join.kind()) {
-      case INNER -> keepingPartners(left.extendedTo(joined, PARTNER), id, join.condition());
-      case SEMI -> new Narrowed(semiJoinKeepingPartners(joined, left, id), left.origins());
-      case LEFT, RIGHT, FULL, ANTI -> left.extendedTo(joined, COMPUTED);
-    };
+    return isUsing
+        ? new Narrowed(semiJoinKeepingPartners(joined, left, id), left.origins())
+        : keepingPartners(left.extendedTo(joined, PARTNER), id, join.condition());
   }
 
   private Narrowed joinAsRight(Join join, Narrowed right, int id) {
@@ -219,7 +255,8 @@ final class RecheckPlanner {
     return equiJoin(JoinKind.INNER, rows, id, former, PlanBuilder.width(former) - 1);
   }
 
-  private Plan onlyCandidates(Plan rows, int id) {
+  /** Keeps a plan to the candidates, and leaves its scans as they are. */
+  Plan onlyCandidates(Plan rows, int id) {
     return equiJoin(JoinKind.SEMI, rows, id, ids(List.of(candidates.latest())), 0);
   }
 

@@ -9,6 +9,9 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.sql.planner.NameResolver;
+import org.geoquilt.sql.planner.VolatileReads;
+import org.geoquilt.sql.statement.Statement;
 
 /**
  * PostgreSQL's EvalPlanQual: an UPDATE or a DELETE that has waited tests again only the rows that
@@ -19,18 +22,22 @@ import org.geoquilt.plan.Scan;
  * @param before all that the statement then saw, which must stay pinned
  */
 record RowRecheck(RowChanges changes, Snapshot before) {
-  /** Returns the changes of only these rows, or nothing if the condition is volatile. */
-  Optional<RowChanges> narrowedTo(StatementLocks.Candidates rows) {
-    // A condition like random() < 0.5 must not be put to one row twice.
-    return Determinism.isDeterministic(changes.selection())
-        ? Optional.of(
-            new RowChanges(
-                changes.table(),
-                changes.kind(),
-                new RecheckPlanner(rows, before).plan(changes.plan(), changes.oldId()),
-                changes.numbered(),
-                changes.updatedColumns()))
-        : Optional.empty();
+  /** Returns the statement's changes, without any of a row that has come since it began. */
+  RowChanges narrowedTo(
+      StatementLocks.Candidates rows, Statement.Change statement, NameResolver names) {
+    RecheckPlanner planner = new RecheckPlanner(rows, before);
+    Plan plan;
+    if (!Determinism.isDeterministic(changes.selection())) {
+      // A condition like random() < 0.5 must not thin out the rows that it has chosen already.
+      plan = planner.withoutLaterRows(changes.plan(), changes.oldId(), changes.table());
+    } else if (VolatileReads.readsLatestRows(statement.query(), names)) {
+      plan = planner.onlyCandidates(changes.plan(), changes.oldId());
+    } else {
+      boolean hasUsing = statement instanceof Statement.Delete delete && delete.asJoin() != null;
+      plan = planner.plan(changes.plan(), changes.oldId(), hasUsing);
+    }
+    return new RowChanges(
+        changes.table(), changes.kind(), plan, changes.numbered(), changes.updatedColumns());
   }
 
   /**

@@ -1,7 +1,6 @@
 package org.geoquilt.session.dml;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,7 +25,7 @@ import org.geoquilt.sql.statement.Statement;
  * Refuses a change, once it is made, if its {@link VolatileReads} might have given other rows in
  * PostgreSQL. They cannot where the first row that is written is also the last that is found.
  *
- * @param before all that the statement saw when it began. An INSERT needs none
+ * @param before all that the statement saw when it began. Most INSERTs need none
  */
 record VolatileReadCheck(
     StatementContext context, Table table, Optional<Snapshot> before, Runnable checkpoint) {
@@ -72,24 +71,39 @@ record VolatileReadCheck(
     };
   }
 
-  /** An UPDATE may find the row that it has just written, under an id that is new. */
+  private List<List<Object>> firstRows(Plan rows, Optional<Snapshot> snapshot) {
+    List<List<Object>> found = new ArrayList<>();
+    query(
+        new Limit(rows, 0, 2),
+        snapshot,
+        batch ->
+            IntStream.range(0, batch.size())
+                .forEach(
+                    row ->
+                        found.add(
+                            batch.columns().stream().map(column -> column.get(row)).toList())));
+    return found;
+  }
+
+  /**
+   * An INSERT may find the same source row again, and an UPDATE the row that it has just written,
+   * under an id that is new.
+   */
   private boolean nowFindsAnotherRow(Statement.Change part) {
+    if (part instanceof Statement.Insert && before.isPresent()) {
+      Plan source = context.plan(part.query()).plan();
+      List<List<Object>> now = firstRows(source, Optional.empty());
+      return !now.isEmpty() && !now.equals(firstRows(source, before));
+    }
     Plan rows = context.plan(part).plan();
     if (!(part instanceof Statement.Update)) {
       return hasRow(rows, Optional.empty());
     }
     Plan ids = new Project(rows, List.of(PlanBuilder.columns(rows).get(table.columns().size())));
-    LongList found = new LongArrayList();
-    query(
-        new Limit(ids, 0, 2),
-        Optional.empty(),
-        batch ->
-            IntStream.range(0, batch.size())
-                .forEach(row -> found.add((long) batch.column(0).get(row))));
     Plan stored =
         new Scan(table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE);
-    return found
-        .longStream()
+    return firstRows(ids, Optional.empty()).stream()
+        .mapToLong(row -> (Long) row.getFirst())
         .mapToObj(
             id -> Expressions.call("=", PlanBuilder.lastColumn(stored), PlanBuilder.bigint(id)))
         .anyMatch(hasId -> hasRow(PlanBuilder.filter(stored, hasId), before));
