@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,10 @@ class HiddenOrderTest extends RightsFixture {
           sorted    | 12 | CREATE TABLE $ AS SELECT min(id) AS id, 0 AS n FROM $_all GROUP BY geom ORDER BY count(*)
           unique    | 12 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT DISTINCT geom, id FROM $_all) d
           united    | 12 | CREATE VIEW $ AS SELECT geom, id, 0 AS n FROM $_all UNION SELECT geom, id, 0 FROM $_all
+          within    | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS WITH w AS (SELECT id, nextval('$_n') AS n FROM $_all) TABLE w
+          viewed    | 12 | CREATE SEQUENCE $_n MAXVALUE 12 CYCLE; GRANT USAGE ON $_n TO ann; CREATE VIEW $ AS SELECT id, nextval('$_n') AS n FROM $_all
+          added     | 12 | CREATE SEQUENCE $_n; ALTER TABLE $_all ADD n int DEFAULT 0 + nextval('$_n'); CREATE VIEW $ AS SELECT id, n FROM $_all
+          updated   | 12 | CREATE SEQUENCE $_n; ALTER TABLE $_all ADD n int; UPDATE $_all SET n = 0 + nextval('$_n'); CREATE VIEW $ AS SELECT id, n FROM $_all
           drawn     | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS SELECT id, nextval('$_n') AS n FROM $_all
           """)
   void orderDoesNotDependOnHiddenPlaces(String name, int rows, String script) throws SQLException {
@@ -55,5 +60,14 @@ class HiddenOrderTest extends RightsFixture {
     }
     List<String> loaded = IntStream.rangeClosed(1, rows).mapToObj(Integer::toString).toList();
     assertThat(answers).isEqualTo(List.of(loaded, loaded));
+  }
+
+  @Test
+  void testStoredSampleComputesOnlyItsOwnRows() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE sites AS SELECT id, ST_Point(id % 49, id / 49) AS geom FROM generate_series(1, 2000) id;
+        CREATE TABLE sample AS SELECT 2000 / (2000 - id) AS n FROM sites LIMIT 2""");
+    assertThat(administrator.run("TABLE sample")).containsExactly("1", "1");
   }
 }

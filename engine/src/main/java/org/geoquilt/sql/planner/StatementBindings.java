@@ -230,8 +230,12 @@ final class StatementBindings implements Bindings {
   /** In a view, a whole query is either a step of a recursion or that of a refresh. */
   @Override
   public boolean mustHideOrderOf(Plan rows) {
+    return (storesRows || viewDepth > 0) && mayFollowPlaces(rows);
+  }
+
+  @Override
+  public boolean mayFollowPlaces(Plan rows) {
     return withRows
-        && (storesRows || viewDepth > 0)
         && ReferencedTables.of(rows).stream()
             .flatMap(id -> environment.snapshot().table(id).stream())
             .anyMatch(table -> Column.tiledAmong(table.columns()) >= 0);

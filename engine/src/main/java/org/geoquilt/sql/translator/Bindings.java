@@ -50,6 +50,9 @@ public interface Bindings {
    */
   boolean mustHideOrderOf(Plan rows);
 
+  /** Whether the rows may come in the order of the places of some table. */
+  boolean mayFollowPlaces(Plan rows);
+
   /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
   boolean iterates();
 

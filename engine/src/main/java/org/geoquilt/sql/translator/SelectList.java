@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Sort;
 import org.geoquilt.sql.tree.CallMeaning;
 
 /**
@@ -15,16 +18,37 @@ import org.geoquilt.sql.tree.CallMeaning;
  * then all else.
  */
 record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean ordered) {
-  /** With its input translated, and nothing computed yet. */
+  /**
+   * With its input translated, and nothing computed yet. Rows draw numbers in their logical order.
+   */
   static SelectList over(RelationTranslator relations, LogicalProject project, boolean ordered) {
     List<RexNode> items = project.getProjects();
     boolean windowsSeeOrder =
         !OpaqueCalls.find(items, WindowTranslator::isOrderSensitive).isEmpty();
     OrderedPlan input = relations.typed(project.getInput(), ordered || windowsSeeOrder);
+    if (relations.captured().isEmpty()
+        && callsSequences(project)
+        && relations.bindings().mayFollowPlaces(input.plan())) {
+      OrderedPlan keyed = relations.typed(project.getInput(), true);
+      input =
+          keyed.order().isEmpty()
+              ? keyed
+              : keyed.with(new Sort(keyed.plan(), keyed.order(), Long.MAX_VALUE));
+    }
     return new SelectList(
         new ExpressionTranslator(relations.at(project), RowScope.over(input, relations.captured())),
         items,
         ordered);
+  }
+
+  static boolean callsSequences(RelNode node) {
+    return node instanceof LogicalProject list
+        && !OpaqueCalls.find(
+                list.getProjects(),
+                meaning ->
+                    meaning instanceof CallMeaning.Function call
+                        && SequenceCalls.isFunction(call.name()))
+            .isEmpty();
   }
 
   OrderedPlan translate() {

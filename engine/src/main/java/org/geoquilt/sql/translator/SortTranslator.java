@@ -16,7 +16,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
-import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Fence;
@@ -43,7 +42,9 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
                 && query instanceof LogicalSort sort
                 && !sort.getCollation().getFieldCollations().isEmpty());
     return PlanBuilder.project(
-        isSorted ? rows.plan() : sorted(query, rows.plan(), order, Long.MAX_VALUE),
+        isSorted
+            ? rows.plan()
+            : sorted(SelectList.callsSequences(query), rows.plan(), order, Long.MAX_VALUE),
         withLiterals(untyped, rows.columns(), List.of()));
   }
 
@@ -60,9 +61,12 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     List<SortKey> order =
         PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
+    boolean listComesLast =
+        SelectList.callsSequences(node.getInput())
+            || (keys().isEmpty() && relations.captured().isEmpty());
     Plan plan =
         sorts
-            ? sorted(node.getInput(), input.plan(), order, LongMath.saturatedAdd(offset, count))
+            ? sorted(listComesLast, input.plan(), order, LongMath.saturatedAdd(offset, count))
             : input.plan();
     if (limited && offset == 0 && plan instanceof Project && Determinism.callsSequences(plan)) {
       // In a correlated subquery a limit becomes a filter, whose dropped rows must draw nothing.
@@ -78,9 +82,10 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
 
   /**
    * PostgreSQL calls the sequence functions of a select list after the sort, unless they are keys.
+   * Without ORDER BY, it computes none of the list for rows beyond the limit.
    */
-  private static Plan sorted(RelNode list, Plan rows, List<SortKey> order, long limit) {
-    if (!(rows instanceof Project(Plan source, List<Expr> items) && callsSequences(list))) {
+  private static Plan sorted(boolean listComesLast, Plan rows, List<SortKey> order, long limit) {
+    if (!(rows instanceof Project(Plan source, List<Expr> items) && listComesLast)) {
       return new Sort(rows, order, limit);
     }
     List<Integer> keys = order.stream().map(SortKey::column).distinct().toList();
@@ -94,16 +99,6 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
             order.stream().map(key -> key.on(moved.applyAsInt(key.column()))).toList(),
             limit),
         later);
-  }
-
-  private static boolean callsSequences(RelNode node) {
-    return node instanceof LogicalProject list
-        && !OpaqueCalls.find(
-                list.getProjects(),
-                meaning ->
-                    meaning instanceof CallMeaning.Function call
-                        && SequenceCalls.isFunction(call.name()))
-            .isEmpty();
   }
 
   /** A literal that is no sort key is left without a type, for INSERT to give it its column's. */
