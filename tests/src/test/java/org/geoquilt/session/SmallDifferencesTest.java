@@ -68,20 +68,27 @@ class SmallDifferencesTest {
         .hasSizeGreaterThan(1);
   }
 
+  @Test
+  void testRecursionThatReadsItselfTwiceIsRefused() {
+    assertThat(
+            sql.failure(
+                "WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT a.n + b.n FROM r a, r b WHERE a.n < 4) TABLE r"))
+        .isEqualTo("42P19");
+  }
+
+  /**
+   * PostgreSQL rejects these. But earlier releases stored them, and every backup parses stored SQL.
+   */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          42P19 | WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT a.n + b.n FROM r a, r b WHERE a.n < 4) TABLE r
-          42P20 | SELECT count(*) OVER w FROM plots WINDOW w AS (ORDER BY id), w AS ()
-          42P20 | SELECT count(*) OVER (w ORDER BY share) FROM plots WINDOW w AS (ORDER BY id)
-          42P20 | SELECT count(*) OVER (w PARTITION BY share) FROM plots WINDOW w AS (PARTITION BY id)
-          42601 | SELECT percentile_disc(0.1 ORDER BY id DESC) WITHIN GROUP (ORDER BY id) FROM plots
-          """)
-  void testStatementWithoutOneMeaningIsRefused(String state, String statement) {
-    assertThat(sql.failure(statement)).isEqualTo(state);
+  @ValueSource(
+      strings = {
+        "SELECT count(*) OVER w FROM plots WINDOW w AS (ORDER BY id), w AS ()",
+        "SELECT count(*) OVER (w ORDER BY share) FROM plots WINDOW w AS (ORDER BY id)",
+        "SELECT count(*) OVER (w PARTITION BY share) FROM plots WINDOW w AS (PARTITION BY id)",
+        "SELECT percentile_disc(1 ORDER BY id DESC) WITHIN GROUP (ORDER BY id) FROM plots"
+      })
+  void testLaterOfTwoClausesCounts(String query) throws SQLException {
+    assertThat(sql.run(query)).containsOnly("60");
   }
 
   @ParameterizedTest

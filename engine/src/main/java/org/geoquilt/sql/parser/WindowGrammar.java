@@ -62,10 +62,7 @@ final class WindowGrammar {
       do {
         String name = tokens.name();
         tokens.expect("as");
-        if (positions.put(name, tokens.position()) != null) {
-          throw new SqlException(
-              SqlState.WINDOWING_ERROR, "window \"" + name + "\" is already defined");
-        }
+        positions.put(name, tokens.position());
         tokens.skip();
       } while (tokens.accept(","));
     }
@@ -94,20 +91,9 @@ final class WindowGrammar {
             ? named(tokens.name())
             : new Window(List.of(), List.of(), DEFAULT_FRAME);
     List<SqlNode> partition =
-        either(
-            base.partition,
-            tokens.accept("partition", "by") ? tokens.list(queries::expression) : List.of());
-    List<OrderItem> order = either(base.order, queries.optionalOrder());
+        tokens.accept("partition", "by") ? tokens.list(queries::expression) : base.partition;
+    List<OrderItem> order = tokens.at("order") ? queries.optionalOrder() : base.order;
     return new Window(partition, order, tokens.at(")") ? base.frame : frame());
-  }
-
-  private static <T> List<T> either(List<T> inherited, List<T> own) {
-    if (!inherited.isEmpty() && !own.isEmpty()) {
-      throw new SqlException(
-          SqlState.WINDOWING_ERROR,
-          "cannot override the PARTITION BY or ORDER BY clause of a window");
-    }
-    return own.isEmpty() ? inherited : own;
   }
 
   private Frame frame() {
