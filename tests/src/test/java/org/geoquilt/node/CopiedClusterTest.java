@@ -250,18 +250,10 @@ class CopiedClusterTest {
         String name = Coordinator.name(number);
         three.kill(name);
         Directories.copy(three.directory(name), Files.createDirectories(scratch.resolve(name)));
-        Node copy = nodeIn(scratch, name, moved.address(number).getPort(), moved, Relocation.MOVE);
-        copies.register(copy::close);
-        Coordinator.Options options =
-            new Coordinator.Options(
-                number, Optional.of(moved), LIMIT, Optional.empty(), false, Optional.empty());
         calls.add(
-            CompletableFuture.supplyAsync(
-                () -> {
-                  Coordinator.start(copy, options, () -> {});
-                  return copy.client().call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT);
-                },
-                Thread.ofPlatform().daemon()::start));
+            startMoved(scratch, number, moved, copies)
+                .thenApply(
+                    copy -> copy.client().call(WORKER, SegmentProtocol.PROBE, NOTHING, LIMIT)));
       }
 
       for (CompletableFuture<?> call : calls) {
@@ -287,6 +279,47 @@ class CopiedClusterTest {
       assertThat(clone.node(COORDINATOR).catalog().lineage().orElseThrow().conflictWith(cloned))
           .isEmpty();
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void testCoordinatorsMoveOneAtATime() throws Exception {
+    try (TestCluster three = new TestCluster(3, 0)) {
+      List<Integer> numbers = List.of(1, 2, 3);
+      numbers.forEach(number -> three.kill(Coordinator.name(number)));
+      Ensemble moved = three.ensemble();
+      for (int mover : numbers) {
+        moved =
+            moved.with(mover, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)));
+        try (Closer nodes = Closer.create()) {
+          List<CompletableFuture<Node>> starts = new ArrayList<>();
+          for (int number : numbers) {
+            starts.add(startMoved(three.directory(""), number, moved, nodes));
+          }
+          for (CompletableFuture<Node> start : starts) {
+            assertThat(start.get(3, TimeUnit.MINUTES).catalog().lineage()).isPresent();
+          }
+        }
+      }
+    }
+  }
+
+  private static CompletableFuture<Node> startMoved(
+      Path directory, int number, Ensemble moved, Closer nodes) {
+    Node node =
+        nodeIn(
+            directory,
+            Coordinator.name(number),
+            moved.address(number).getPort(),
+            moved,
+            Relocation.MOVE);
+    nodes.register(node::close);
+    Coordinator.Options options =
+        new Coordinator.Options(
+            number, Optional.of(moved), LIMIT, Optional.empty(), false, Optional.empty());
+    return CompletableFuture.runAsync(
+            () -> Coordinator.start(node, options, () -> {}), Thread.ofPlatform().daemon()::start)
+        .thenApply(_ -> node);
   }
 
   private static void assertCannotCallWorker(TestCluster copy) {
