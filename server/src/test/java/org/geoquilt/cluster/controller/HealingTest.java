@@ -77,6 +77,7 @@ class HealingTest implements Replicas {
   private volatile CountDownLatch throttledCopiesMayEnd = new CountDownLatch(0);
   private volatile boolean stopped;
   private final Set<String> full = ConcurrentHashMap.newKeySet();
+  private final Set<Long> partsInLayers = ConcurrentHashMap.newKeySet();
   private volatile long storedBytes;
   private volatile long freeBytes;
 
@@ -233,6 +234,23 @@ class HealingTest implements Replicas {
       trimmer.step();
       assertThat(trimmer.takeShortage()).isEqualTo(full.size() > 1);
     }
+  }
+
+  @Test
+  void testPartInALayerIsNotInDoubtAfterAForcedRecovery() {
+    place("a", "b", "c");
+    List<Long> parts;
+    try (Lease _ = loader.openLoad(null)) {
+      parts = List.of(loader.newId(), loader.newId());
+      loader.acceptLoss();
+    }
+    partsInLayers.add(parts.getFirst());
+
+    pass(STEP.multipliedBy(2));
+
+    assertThat(parts)
+        .filteredOn(loader.retention().skippedIds()::contains)
+        .containsExactly(parts.getLast());
   }
 
   private void loseAZoneWithFreeBytes(long free) {
@@ -441,7 +459,7 @@ class HealingTest implements Replicas {
         storedBytes,
         disks.get(worker),
         Map.of(),
-        new LayerReport(Map.of(), Map.of(), Set.of(), Map.of(), full.contains(worker)),
+        new LayerReport(Map.of(), Map.of(), partsInLayers, Map.of(), full.contains(worker)),
         freeBytes);
   }
 
