@@ -23,7 +23,7 @@ An added column gets a random id of 63 bits. Every segment, of a load or of a me
 | Skip ids at a forced recovery, as parts do. | Each table has its own counter, and the recovery would have to rewrite them all. |
 | Give a column a set of ids, so that `system.append` can unite two tables. | The set would grow with each append. An id now counts only in the storage that it was drawn for, and the append's commit vouches that the positions agree. |
 
-A salvage takes no value from a file whose ids contradict those of the damaged one.
+A salvage matches columns one by one, by type and id. Before, it demanded equal schemas, so a replica that had merged after `ADD COLUMN` could not mend one that had not; `MergedSalvageTest` failed on that.
 
 ## What is not covered
 

@@ -55,7 +55,7 @@ public record AddedColumn(int position, Type type, Optional<String> value, long 
 
   /** Whether a segment with these ids has another column at this one's position. */
   public boolean differsFrom(StoredColumnIds stored) {
-    return stored.contradict(idsIn(stored.storage(), List.of(this)));
+    return wasAddedTo(stored.storage()) && stored.byPosition().getOrDefault(position, id) != id;
   }
 
   /** Returns the value as a vector holds it, or null. */

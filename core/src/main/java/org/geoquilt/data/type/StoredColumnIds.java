@@ -1,7 +1,6 @@
 package org.geoquilt.data.type;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
 import java.util.Map;
 
 /**
@@ -18,11 +17,5 @@ public record StoredColumnIds(long storage, Map<Integer, Long> byPosition) {
   public StoredColumnIds {
     byPosition = ImmutableSortedMap.copyOf(byPosition);
     storage = byPosition.isEmpty() ? 0 : storage;
-  }
-
-  /** Whether the two segments have different columns at one position. */
-  public boolean contradict(StoredColumnIds other) {
-    return storage == other.storage
-        && !Maps.difference(byPosition, other.byPosition).entriesDiffering().isEmpty();
   }
 }

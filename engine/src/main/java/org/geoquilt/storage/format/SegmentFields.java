@@ -49,6 +49,11 @@ public record SegmentFields(List<? extends Numbers> numbers, List<? extends Blob
     return FOOTPRINT + 1 + column;
   }
 
+  /** Returns the column that one of the numbers belongs to, which is negative for a fixed field. */
+  public static int columnOfNumber(int field) {
+    return Math.floorDiv(field - nulls(0), 2);
+  }
+
   public static int numberCount(int columns) {
     return nulls(columns);
   }

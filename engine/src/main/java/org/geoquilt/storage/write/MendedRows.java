@@ -24,11 +24,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
@@ -126,14 +128,31 @@ final class MendedRows {
           Double.longBitsToDouble(number(MIN_Y, row)),
           number(ROW_ID, row));
     }
-    Read<Long> read = (fields, at) -> fields.number(field).get(at);
-    Predicate<SegmentFile> hasIt = isOfVersions(field) ? this::hasSameVersions : _ -> true;
+    int column = SegmentFields.columnOfNumber(field);
+    boolean isVersion = column == own.file.storedColumns();
+    Read<Long> read =
+        (fields, at) -> (isVersion ? fields.numbers().getLast() : fields.number(field)).get(at);
+    Predicate<SegmentFile> hasIt =
+        isVersion ? this::hasSameVersions : file -> hasColumn(file, column);
     return borrow(row, hasIt, read)
         .orElseGet(() -> vote(new TieBreaks.Field(false, field), row, guesses(row, hasIt, read)));
   }
 
-  private boolean isOfVersions(int field) {
-    return field >= SegmentFields.numberCount(own.file.storedColumns());
+  /**
+   * Whether a file has the damaged one's column, which is negative for a row's id and place. A file
+   * may be older than the column, or have a lost one in its position.
+   */
+  private boolean hasColumn(SegmentFile file, int column) {
+    if (column < 0) {
+      return true;
+    }
+    StoredColumnIds ids = own.file.schema().ids();
+    boolean isOfSameStorage = hasSameVersions(file) || file.identity().nonce() == ids.storage();
+    return column < file.storedColumns()
+        && file.schema().types().get(column) == own.file.schema().types().get(column)
+        && (!isOfSameStorage
+            || Objects.equals(
+                ids.byPosition().get(column), file.schema().ids().byPosition().get(column)));
   }
 
   /** A load's file has no versions, and an appended table's merged file has that table's. */
@@ -144,7 +163,7 @@ final class MendedRows {
 
   /** Files differ only in what they have of a giant's shape. */
   private MemorySegment borrowBlob(int field, int row, KeyRanges keys) {
-    Predicate<SegmentFile> hasIt = _ -> true;
+    Predicate<SegmentFile> hasIt = file -> hasColumn(file, field - SegmentFields.objects(0));
     if (field == FRAGMENTS) {
       return isGiant(row) ? borrowFragments(row, keys) : BlobBuffer.EMPTY;
     } else if (field == FOOTPRINT && !isGiant(row)) {

@@ -130,8 +130,9 @@ public final class SegmentMender implements AutoCloseable {
   private static boolean mayHaveRowsOf(SegmentFile damaged, SegmentFile file) {
     return file.identity().cluster().equals(damaged.identity().cluster())
         && (file.part() != damaged.part() || file.identity().equals(damaged.identity()))
-        && !file.schema().ids().contradict(damaged.schema().ids())
-        && (file.rows() == 0 || file.schema().ofTable().equals(damaged.schema().ofTable()));
+        && (file.rows() == 0
+            || (file.tiledColumn() == damaged.tiledColumn()
+                && (file.storedColumns() == 0) == (damaged.storedColumns() == 0)));
   }
 
   /** The home key of a run's first row, if it can be had. */

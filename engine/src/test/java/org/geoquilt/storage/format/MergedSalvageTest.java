@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.TableCheckpoint;
@@ -39,6 +41,7 @@ class MergedSalvageTest {
   private final RandomRows live = rows.only(row -> row % 5 >= 2);
   private SegmentStore store;
   private SegmentStore peer;
+  private byte[] sound;
   private ChangeLog log = ChangeLog.empty(9);
 
   @BeforeEach
@@ -92,6 +95,22 @@ class MergedSalvageTest {
     assertThat(salvage(List.of(peer))).isEqualTo(KeyRanges.ALL);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"VERSIONS", "FRAGMENTS"})
+  void testPeerThatMergedAfterAColumnWasAddedMendsEverything(Field field) throws IOException {
+    log =
+        log.withAddedColumns(
+            List.of(
+                AddedColumn.of(RandomRows.SCHEMA.types().size(), Type.BIGINT, 1L)
+                    .addedTo(log.storage())));
+    TestLayers.follow(peer);
+    peer.compactor().checkpoint(new TableCheckpoint(log, 0), KeyRanges.ALL);
+    damage(field);
+
+    assertThat(salvage(List.of(peer))).isEqualTo(KeyRanges.ALL);
+    assertThat(TestLayers.segmentFiles(directory.resolve("own")).getLast()).hasBinaryContent(sound);
+  }
+
   private void archive(SegmentStore worker) {
     TestLayers.follow(worker);
     worker
@@ -112,6 +131,7 @@ class MergedSalvageTest {
           case VERSIONS -> footer.numbers().getLast().offset();
           case FRAGMENTS -> footer.blobs().get(SegmentFields.FRAGMENTS).offset() + 600;
         };
+    sound = bytes.clone();
     bytes[(int) start] ^= 1;
     Files.write(file, bytes);
     store.scrub(() -> {});
