@@ -1,0 +1,27 @@
+# PostgreSQL's isolation specs
+
+**Question.** Do the schedules that PostgreSQL's own developers wrote end alike on Geoquilt?
+
+**Method.** A throwaway driver played the 127 specs of `src/test/isolation/specs`, at 4fc38f64346 of `REL_15_STABLE`, on Geoquilt and on PostgreSQL 15. It compared which step waits, and each step's rows, tag or SQLSTATE, but no plans. None of the specs is in this repository.
+Where a spec lists no permutations, it drew up to 20. It skipped the setup statements that Geoquilt refuses, and gave up most specs after five refused permutations.
+
+## Tally
+
+109 specs need something that Geoquilt refuses, mostly `SERIALIZABLE`, `FOR UPDATE`, foreign keys, partitions or PL/pgSQL. The other 18 have 105 permutations that ran.
+
+| permutations | specs | outcome |
+|---|---|---|
+| 84 | among others `eval-plan-qual`, `insert-conflict-do-nothing`, `insert-conflict-do-update`, five of `merge-*`, and `timeouts` | They are the same in every step |
+| 7 | `truncate-conflict`, `reindex-concurrently` | Geoquilt does not wait, since neither a reader nor `REINDEX` takes a lock |
+| 6 | `ddl-dependency-locking`, `intra-grant-inplace` | Schemas, functions and grants have no locks. The four that I read gave 40001 where PostgreSQL waits |
+| 4 | `sequence-ddl` | `nextval` and `ALTER SEQUENCE` do not wait for each other. A restart that would repeat numbers gets 40001 |
+| 3 | `merge-insert-update` | A `MERGE` that has waited for another's insert of its key updates that row. PostgreSQL gives 23505 |
+| 1 | `eval-plan-qual` | It is void: its rows lie in inherited tables, which were refused |
+
+Twelve of the refused specs were also played with `REPEATABLE READ` in place of `SERIALIZABLE` on both systems. 130 of their 137 permutations are the same. In the other seven, the `COMMIT` of a failed block gives 40000, [on purpose](commit-of-a-failed-block.md).
+
+## The difference in rows that stays
+
+Only the `MERGE` stores other rows without an error. It runs again whole, so its outcome is PostgreSQL's for the same statement sent a moment later. Giving 23505 instead would only fail loads that now succeed, so the manual states the difference.
+
+The specs found less than [the seeded schedules](table-locks.md) and the independent tests did. They showed none of the bugs of rechecks that those found.
