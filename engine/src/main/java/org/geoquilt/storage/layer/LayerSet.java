@@ -1,6 +1,8 @@
 package org.geoquilt.storage.layer;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -111,8 +113,34 @@ final class LayerSet {
         }
       }
     }
+    List<Layer> sound = sound(left);
+    left.replaceAll(layer -> withoutRepairedKeys(layer, sound));
     left.removeIf(layer -> layer.keys().isEmpty());
     return left;
+  }
+
+  /**
+   * Takes from a layer the keys at which it has lost a file, and the sound layers together replace
+   * it.
+   */
+  private Layer withoutRepairedKeys(Layer layer, List<Layer> sound) {
+    KeyRanges repaired = layer.keys().minus(layer.held(files::coverage).keys());
+    if (repaired.isEmpty()) {
+      return layer;
+    }
+    // A gap would end at the layer's last version, or where another layer begins.
+    for (long version :
+        Iterables.concat(List.of(layer.through()), Lists.transform(sound, Layer::from))) {
+      if (layer.header().includes(version)) {
+        repaired =
+            repaired.intersection(
+                sound.stream()
+                    .filter(other -> other.header().includes(version))
+                    .map(Layer::keys)
+                    .reduce(KeyRanges.NONE, KeyRanges::union));
+      }
+    }
+    return layer.within(layer.keys().minus(repaired));
   }
 
   /** Returns the parts that nothing needs any more. */

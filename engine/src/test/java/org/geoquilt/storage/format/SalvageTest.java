@@ -14,6 +14,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentShelf;
@@ -142,6 +143,29 @@ class SalvageTest {
         assertThat(refs.view(trimmed).held()).isEqualTo(KeyRanges.ALL);
         rows.check(refs.view(trimmed).rows().getFirst().segment());
       }
+    }
+  }
+
+  @Test
+  void testDamagedLayerGoesOnceSeveralCopiesReplaceIt(@TempDir Path elsewhere) throws IOException {
+    try (SegmentStore peer = SegmentStore.open(elsewhere)) {
+      ChangeLog log = TestLayers.logOf(PART.getFirst(), new PartRef(2, false, KeyRanges.ALL));
+      for (PartRef part : log.listedParts().toList()) {
+        TestSegments loaded = rows.only(row -> row % 100 == part.id()).part(part.id());
+        List.of(store, peer)
+            .forEach(each -> each.add(part, out -> loaded.writeTo(KeyRanges.ALL, out)));
+      }
+      TestLayers.merge(store, log);
+      PartRef merged = Iterables.getOnlyElement(store.layers().partsOf(log.storage()));
+      flip(TestLayers.segmentFiles(directory).getLast(), 100);
+      store.scrub(() -> {});
+
+      TestLayers.copy(peer, store, log, new LayerMap.Gap(KeyRanges.ALL, 1, 2));
+      assertThat(store.layers().uses(merged.id())).isTrue();
+      TestLayers.copy(peer, store, log, new LayerMap.Gap(KeyRanges.ALL, 0, 1));
+
+      assertThat(store.layers().uses(merged.id())).isFalse();
+      assertThat(store.held(List.of(log.trimmed(2)))).isEqualTo(KeyRanges.ALL);
     }
   }
 
