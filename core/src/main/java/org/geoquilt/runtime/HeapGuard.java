@@ -68,6 +68,11 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
+  /** Whether so much is really free that long-lived values may take more. It may collect first. */
+  public static boolean hasAmpleRoom() {
+    return isFree(SPARE_BESIDE_GREEDIEST, false);
+  }
+
   /** Counts bytes that have just been allocated, and fails if they leave too few. */
   public void took(long bytes) {
     taken += bytes;

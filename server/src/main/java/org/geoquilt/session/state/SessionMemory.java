@@ -4,6 +4,7 @@ import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
@@ -13,6 +14,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Values;
+import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -49,10 +51,16 @@ public final class SessionMemory implements AutoCloseable {
   private static final AtomicLongMap<String> USED = AtomicLongMap.create();
 
   private final String user;
+  private final BooleanSupplier heapHasRoom;
   private final IdentityHashMap<Object, Long> kept = new IdentityHashMap<>();
 
   public SessionMemory(String user) {
+    this(user, HeapGuard::hasAmpleRoom);
+  }
+
+  SessionMemory(String user, BooleanSupplier heapHasRoom) {
     this.user = user;
+    this.heapHasRoom = heapHasRoom;
   }
 
   /** Counts the bytes until the thing is released. Throws 53200 if they are too many. */
@@ -94,16 +102,26 @@ public final class SessionMemory implements AutoCloseable {
 
   private void count(Object thing, long counted) {
     long used = USED.addAndGet(user, counted);
-    if (counted > 0 && used > LEAST_BYTES && used > limit(used)) {
+    if (counted > 0 && used > LEAST_BYTES && (used > limit(used) || crowdsOthersOut(used))) {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: the messages, prepared statements, cursors, savepoints and rows in transit of \"%s\" would take more than %d MiB of this gateway"
-              .formatted(user, limit(used - counted) >> 20),
+              .formatted(user, Math.min(used - 1, limit(used - counted)) >> 20),
           "Close some, use fewer connections at once, or send large values by COPY.",
           null);
     }
     kept.merge(thing, counted, Long::sum);
+  }
+
+  /**
+   * The counts are estimates, and the gateway's own needs take much of a small heap. So once all
+   * users together keep more than one may, a large user grows only while room is really left.
+   */
+  private boolean crowdsOthersOut(long used) {
+    return used > ASSURED_BYTES
+        && USED.sum() - ASSURED_BYTES > BYTES_OF_A_USER
+        && !heapHasRoom.getAsBoolean();
   }
 
   /** Of a user who has so many bytes now. */

@@ -234,4 +234,17 @@ class SessionMemoryTest {
       users.forEach(SessionMemory::close);
     }
   }
+
+  @Test
+  void testSecondLargeUserStopsWhenTheHeapIsReallyShort() {
+    long percent = Runtime.getRuntime().maxMemory() / 100;
+    try (SessionMemory first = new SessionMemory("first", () -> false);
+        SessionMemory second = new SessionMemory("second", () -> false)) {
+      first.keep(this, 24 * percent);
+
+      assertThatThrownBy(() -> second.keep(this, 10 * percent))
+          .hasMessageContaining("out of memory");
+      second.keep(this, percent);
+    }
+  }
 }
