@@ -27,7 +27,7 @@ Two loads that commit at the same moment can thus still each miss another replic
 ## Tests
 
 `ReplicaTallyTest` has a replica with a gap elsewhere in the tile, and a shared tile. The simulation's referee demands two replicas with the load and all that the load's snapshot had.
-Without the fix both unit tests failed, and the simulation failed at seed 1. `QuorumWriterTest` checks how long a load waits.
+Without the fix both unit tests failed, and the simulation failed at seed 1. `QuorumWriterTest` checks how long a load waits. An independent reading found that `system.append` gave up after 8 s; it now waits like any load.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 **Cause.** The controller halved history at each step while any worker was short of space.
 
-**Fix.** History gives way only if some tile would lack its quorum without the workers that are short. A single full worker is sick, and is repaired around.
+**Fix.** History gives way only if some tile would lack its quorum without the workers that are short. A single full worker is sick, and is repaired around. A replica that is down counts as having room, since refused loads can be sent again, and history cannot be brought back.
 
 **Test.** `HealingTest.testHistoryGivesWayOnlyWhenTwoReplicasAreFull` failed without the fix.
 

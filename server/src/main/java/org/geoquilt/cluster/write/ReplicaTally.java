@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -181,9 +182,12 @@ final class ReplicaTally {
    */
   Optional<Tile> unreached(Proof proof, boolean hopeful) {
     List<ReplicaSet> sets = setsAt(proof.keys());
+    // A quorum is worth waiting for as long as a repair may bring it about.
+    Predicate<ReplicaState> isLikely =
+        proof.replicas() == 1 ? ReplicaState::isUnheard : replica -> replica.failure() == null;
     Function<String, KeyRanges> current =
         worker ->
-            hopeful && stateOf(worker).isUnheard() ? KeyRanges.ALL : stateOf(worker).current();
+            hopeful && isLikely.test(stateOf(worker)) ? KeyRanges.ALL : stateOf(worker).current();
     return proof.replicas() == 1
         ? WriteQuorum.shortfall(layout, sets, 1, current)
         : WriteQuorum.wholeShortfall(

@@ -98,6 +98,9 @@ class ReplicaTallyTest {
     assertThat(tally.unreached(new ReplicaTally.Proof(second.part().footprint(), 2), false))
         .isPresent();
     assertThat(tally.unsavable(List.of(second))).isEmpty();
+    probe("b", KeyRanges.NONE);
+    assertThat(tally.unreached(new ReplicaTally.Proof(second.part().footprint(), 2), true))
+        .isEmpty();
 
     probe("c", KeyRanges.ALL);
 
