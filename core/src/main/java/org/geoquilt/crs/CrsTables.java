@@ -164,6 +164,11 @@ public final class CrsTables {
         PipelineParser.parse(row.get(7)));
   }
 
+  /** Whether a system is known to have longitudes and latitudes. */
+  public static boolean isInDegrees(int srid) {
+    return srid == ReferenceSystem.WGS_84 || (isBuiltIn(srid) && !Double.isNaN(meanRadius(srid)));
+  }
+
   /** In the order of preference among those that cover equally much. */
   static List<DatumShift> shifts(int from, int to) {
     return SHIFTS.get().getOrDefault(from + " " + to, List.of()).stream()

@@ -48,6 +48,7 @@ public final class CsvOutput implements RowWriter {
   private static String field(Type type, Object value) {
     return switch (value) {
       case null -> null;
+      case String written when type.isSpatial() -> written;
       case Long truth when type == Type.BOOLEAN -> String.valueOf(truth != 0);
       default -> RowWriter.textWithSystem(type, value);
     };

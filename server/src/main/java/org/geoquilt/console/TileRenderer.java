@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.session.Command;
 import org.locationtech.jts.geom.Envelope;
@@ -56,34 +58,41 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
    */
   private List<Object[]> read(Box window, UnaryOperator<String> selection, String end) {
     MapLayer.Place place = layer.place();
-    Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
     boolean wraps =
-        Reprojection.isLonLat(place.srid()) && place.box().maxX() - place.box().minX() >= 360;
+        (place.srid() == 0 || CrsTables.isInDegrees(place.srid()))
+            && place.box().maxX() - place.box().minX() >= 360;
     List<Object[]> rows = new ArrayList<>();
     for (int turn : wraps ? List.of(0, 360, -360) : List.of(0)) {
       rows.addAll(
           session.read(
-              "SELECT %s FROM %s WHERE %s && ST_MakeEnvelope(%s, %s, %s, %s, %d) %s"
+              "SELECT %s FROM %s WHERE %s %s"
                   .formatted(
-                      selection.apply(lonLat(turn)),
-                      layer.sql(),
-                      place.sql(),
-                      own.minX() + turn,
-                      own.minY(),
-                      own.maxX() + turn,
-                      own.maxY(),
-                      place.srid(),
-                      end)));
+                      selection.apply(lonLat(turn)), layer.sql(), within(window, turn), end)));
     }
     return rows;
   }
 
+  private String within(Box window, int turn) {
+    MapLayer.Place place = layer.place();
+    try {
+      Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
+      return meets(place.sql(), own, turn, place.srid());
+    } catch (SqlException _) {
+      // The window reaches beyond what the projection can show.
+      return meets(lonLat(0), window, 0, Geometries.WGS_84);
+    }
+  }
+
+  private static String meets(String shape, Box box, int turn, int srid) {
+    return "%s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
+        .formatted(shape, box.minX() + turn, box.minY(), box.maxX() + turn, box.maxY(), srid);
+  }
+
   private String lonLat(int turn) {
     MapLayer.Place place = layer.place();
-    if (!Reprojection.isLonLat(place.srid())) {
-      return "ST_Transform(" + place.sql() + ", 4326)";
-    }
-    return turn == 0 ? place.sql() : "ST_Translate(%s, %d, 0)".formatted(place.sql(), -turn);
+    String shape =
+        turn == 0 ? place.sql() : "ST_Translate(%s, %d, 0)".formatted(place.sql(), -turn);
+    return Reprojection.isLonLat(place.srid()) ? shape : "ST_Transform(" + shape + ", 4326)";
   }
 
   private String selection(String shape, Box window) {

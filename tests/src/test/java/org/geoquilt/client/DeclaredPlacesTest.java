@@ -311,4 +311,27 @@ class DeclaredPlacesTest extends FileCases {
     assertRefused(null, workspace.request("t", file), "differs from", "--from-srid");
     assertThat(loaded(null, from(32633), PLACE, file)).containsExactly("POINT(15 45.153)");
   }
+
+  @Test
+  void testFolderKeysAreQuestionedLikeColumns() throws Exception {
+    Path degrees = file("epsg=32633/a.csv", "wkt\nPOINT(15 45)\n");
+    assertRefused(null, workspace.request("t", degrees), "may be degrees", "--from-srid");
+    Path twice = file("epsg=32633/srid=32634/a.csv", "x,y\n500000,5000000\n");
+    assertRefused(null, workspace.request("t", twice), "[32633, 32634]", "--from-srid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Tokyo' AS geodeticdatum",
+        "32654 AS epsg",
+        "'EPSG:4301' AS footprintsrs",
+        "'Atlantis' AS srid"
+      })
+  void testOwnCsvIsNotPlacedByAStaleColumn(String column) throws Exception {
+    Path file = workspace.export("SELECT ST_Point(139.7, 35.6, 4326) AS geom, " + column, "a.csv");
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly(UNSHIFTED);
+    assertThat(workspace.csv("SELECT ST_Point(1, 2, 4326), 'WGS84' AS geodeticdatum"))
+        .containsExactly("POINT(1 2),WGS84");
+  }
 }

@@ -186,4 +186,37 @@ class LabelledFilesTest {
                         + "; CALL system.append('waiting', 'fresh')"))
         .hasMessageContaining("cannot run inside a transaction block");
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testNewTableThatAnotherLoadCreatesFirst(boolean swapped) throws Exception {
+    Workspace other = new Workspace(CLUSTER, directory);
+    files = List.of(new InputFile(other.write("own.csv", "n<1,n>1\n1,2\n"), FileCases.NO_HINTS));
+    try (Connection connection = CLUSTER.connect()) {
+      command().createTable(connection, Workspace.SILENT);
+      BulkLoad load =
+          new BulkLoad(
+              new BulkLoad.WriterGroup(label, 1, 1),
+              command().source(connection, 2, 1),
+              _ -> CLUSTER.connect(),
+              new LoadProgress(_ -> {}));
+      other.load("t", other.write("other.csv", swapped ? "n>1,n<1\n2,1\n" : "n<1,n>1\n1,2\n"));
+      if (swapped) {
+        assertThatThrownBy(load::run).hasMessageContaining("has changed since this load began");
+      } else {
+        assertThat(load.run()).isInstanceOf(FileLoad.Loaded.class);
+      }
+    }
+    assertThat(analyst.run("TABLE t")).isEqualTo(swapped ? List.of("2|1") : List.of("1|2", "1|2"));
+  }
+
+  @Test
+  void testNewTableNeedsNoAddedColumns() throws Exception {
+    InputOptions adding = ArchivesAndLaterFilesTest.options(null, null, true);
+    files = List.of(new InputFile(directory.resolve("a.csv"), adding));
+    try (Connection connection = CLUSTER.connect()) {
+      command().createTable(connection, Workspace.SILENT);
+      assertThat(command().alterTable(connection, Workspace.SILENT)).isEmpty();
+    }
+  }
 }

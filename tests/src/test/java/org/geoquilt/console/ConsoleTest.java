@@ -400,6 +400,29 @@ class ConsoleTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"27700, 468000, 234000, 0", "4167, 183.5, -44, 1"})
+  void testProtectedTableOfAnotherSystemIsDrawn(int srid, String x, String y, int row)
+      throws IOException {
+    run("CREATE USER uma PASSWORD 'u' IN ROLE reader");
+    run(
+        """
+        CREATE TABLE ports (geom geometry(Point, %d)); INSERT INTO ports VALUES (ST_Point(%s, %s));
+        ALTER TABLE ports ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON ports USING (true)
+        """
+            .formatted(srid, x, y));
+    try {
+      for (String login : List.of(token, basic("uma", "u"))) {
+        var tile = call(login, "tile?" + id() + "&table=ports&z=1&x=0&y=" + row, null);
+        assertThat(tile.statusCode()).isEqualTo(200);
+        assertThat(DecodedTile.of(tile.body()).features()).hasSize(1);
+      }
+    } finally {
+      run("DROP TABLE ports");
+      run("DROP USER uma");
+    }
+  }
+
   @Test
   void aReaderNeitherWritesNorSeesNorCancelsTheQueriesOfOthers() throws IOException {
     run("CREATE USER rita PASSWORD 'r' IN ROLE reader");

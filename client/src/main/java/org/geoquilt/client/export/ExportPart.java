@@ -2,6 +2,7 @@ package org.geoquilt.client.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,10 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentMap;
 import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.read.SystemColumn;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.export.RowWriter;
+import org.locationtech.jts.geom.Geometry;
 import org.postgresql.jdbc.PgResultSet;
 
 /**
@@ -35,6 +39,9 @@ final class ExportPart implements Closeable {
 
   /** The numeric columns whose values decide their scale. */
   private final List<Integer> measured = new ArrayList<>();
+
+  /** The columns by which a load of the file would place shapes that name no system. */
+  private List<SystemColumn> systems = List.of();
 
   private ResultSpool spool;
   private boolean hasBlankRow;
@@ -54,6 +61,9 @@ final class ExportPart implements Closeable {
   /** Takes the whole result, and says how many rows it has. */
   long fetch(ResultSet result, RowCounter progress) throws IOException, SQLException {
     describe(result);
+    if (format == ExportFormat.CSV) {
+      systems = SystemColumn.ofShapesAmong(Lists.transform(columns, Column::name));
+    }
     RowWriter writer = measured.isEmpty() ? open() : null;
     spool = measured.isEmpty() ? null : new ResultSpool(spoolDirectory);
     long rows = 0;
@@ -116,7 +126,16 @@ final class ExportPart implements Closeable {
       Type type = columns.get(values.size()).type();
       values.add(bytes == null ? null : StoredValues.parse(type, bytes, 0, bytes.length));
     }
+    if (systems.stream().anyMatch(column -> column.deniesLonLat(texts.get(column.position())))) {
+      values.replaceAll(ExportPart::namingLonLat);
+    }
     return values;
+  }
+
+  private static Object namingLonLat(Object value) {
+    return value instanceof Geometry shape && shape.getSRID() == Geometries.WGS_84
+        ? "SRID=" + shape.getSRID() + ";" + RowWriter.text(Type.GEOMETRY, shape)
+        : value;
   }
 
   private void describe(ResultSet result) throws SQLException {

@@ -180,7 +180,7 @@ public final class BulkLoad {
       forecast = source.forecast(unsent.stream().map(this::share).toList(), workers, progress::add);
     }
     progress.begin("placing tiles");
-    reservation.place(creation(), forecast.sampleRows());
+    reservation.place(gateways.attempt(0, this::creation), forecast.sampleRows());
     if (!source.createsTables()) {
       // Publishing no rows shows, before any are sent, that the targets can take them.
       StagingTables trial = new StagingTables(before.readyLabel(group.machine), staging.targets());
@@ -189,8 +189,8 @@ public final class BulkLoad {
     return forecast.rows();
   }
 
-  private List<String> creation() {
-    return source.createsTables() ? staging.creatingTargets() : List.of();
+  private List<String> creation(Connection connection) throws SQLException {
+    return source.createsTables() ? staging.creatingTargets(connection) : List.of();
   }
 
   private static Void tryOut(StagingTables trial, Connection connection) throws SQLException {
@@ -300,11 +300,7 @@ public final class BulkLoad {
           try {
             if (!isPublished(connection)) {
               requireRows(labels.storedRows(id), staging.rows(connection));
-              if (!source.createsTables()) {
-                staging.requireColumnsOfTargets(connection);
-              }
-              mayBePublished = true;
-              staging.publish(connection, creation(), digestOfPublication(id));
+              handOver(connection, id);
             }
           } catch (SQLException e) {
             // An earlier request has arrived late, and taken the staging tables.
@@ -315,6 +311,24 @@ public final class BulkLoad {
           }
           return null;
         });
+  }
+
+  private void handOver(Connection connection, long id) throws SQLException {
+    List<String> creation = creation(connection);
+    if (creation.isEmpty()) {
+      staging.requireColumnsOfTargets(connection);
+    }
+    mayBePublished = true;
+    try {
+      staging.publish(connection, creation, digestOfPublication(id));
+    } catch (SQLException e) {
+      // Another load may have created the table just now.
+      if (!SqlState.DUPLICATE_TABLE.code().equals(e.getSQLState())
+          || creation.equals(creation(connection))) {
+        throw e;
+      }
+      handOver(connection, id);
+    }
   }
 
   private boolean isPublished(Connection connection) throws SQLException {

@@ -173,6 +173,9 @@ public record FileLoad(
   /** Changes the existing table to fit the files, and returns the actions as in {@link Loaded}. */
   public List<String> alterTable(Connection connection, RowCounter progress) throws SQLException {
     TargetTable target = new TargetTable(connection, table);
+    if (target.columns().isEmpty()) {
+      return List.of();
+    }
     SchemaEvolution.Alteration alteration =
         new SchemaEvolution(this, filesFor(connection), target.describe()).plan(progress);
     connection.setAutoCommit(false);

@@ -11,6 +11,7 @@ import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.ShapeColumns;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.format.copy.HexPoints;
 import org.geoquilt.data.type.Column;
@@ -128,8 +129,7 @@ final class PlainBlockFitter {
         || ShapeColumns.parse(fitted, 0).getSRID() != given.getSRID()) {
       return _ -> false;
     }
-    boolean inDegrees =
-        column.type() == Type.GEOGRAPHY || InputOptions.isInDegrees(given.getSRID());
+    boolean inDegrees = column.type() == Type.GEOGRAPHY || CrsTables.isInDegrees(given.getSRID());
     return line -> {
       if (points.isNull(line)) {
         return !column.notNull();

@@ -3,8 +3,8 @@ package org.geoquilt.client.load;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.crs.CrsIdentifier;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
@@ -93,7 +93,7 @@ final class ShapeFitter {
   }
 
   private static void requireOnGlobe(Geometry shape) {
-    if (InputOptions.isInDegrees(shape.getSRID())
+    if (CrsTables.isInDegrees(shape.getSRID())
         && !shape.isEmpty()
         && !LON_LAT.covers(shape.getEnvelopeInternal())) {
       throw bad("not longitude and latitude; if the file is in another system, give --from-srid");

@@ -3,15 +3,13 @@ package org.geoquilt.client.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -57,8 +55,11 @@ record StagingTables(String label, List<String> targets) {
   /** Throws if a target was altered since they were created, so that they cannot be published. */
   void requireColumnsOfTargets(Connection connection) throws SQLException {
     for (String target : targets) {
-      List<Column> staged = new TargetTable(connection, of(target)).columns();
-      if (!staged.isEmpty() && !staged.equals(new TargetTable(connection, target).columns())) {
+      TargetColumns staged = new TargetTable(connection, of(target)).describe();
+      TargetColumns wanted = new TargetTable(connection, target).describe();
+      boolean haveOtherFields =
+          !Maps.difference(staged.fields(), wanted.fields()).entriesDiffering().isEmpty();
+      if (!staged.all().isEmpty() && (haveOtherFields || !staged.all().equals(wanted.all()))) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "%s has changed since this load began; start again after %s"
@@ -84,13 +85,17 @@ record StagingTables(String label, List<String> targets) {
     return rows;
   }
 
-  /** Returns the statements that create the targets like these tables. */
-  List<String> creatingTargets() {
-    return Lists.transform(
-        targets,
-        target ->
-            "CREATE TABLE IF NOT EXISTS %s (LIKE public.%s INCLUDING ALL)"
-                .formatted(ListedName.parse(target).sql(), of(target)));
+  /** Returns the statements that create the missing targets like these tables. */
+  List<String> creatingTargets(Connection connection) throws SQLException {
+    List<String> statements = new ArrayList<>();
+    for (String name : targets) {
+      TargetTable target = new TargetTable(connection, name);
+      if (target.columns().isEmpty()) {
+        statements.add(
+            "CREATE TABLE %s (LIKE public.%s INCLUDING ALL)".formatted(target.sql(), of(name)));
+      }
+    }
+    return statements;
   }
 
   /**

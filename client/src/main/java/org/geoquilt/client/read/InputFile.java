@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.client.source.SourceFile;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
@@ -62,7 +63,7 @@ public final class InputFile {
     List<Column> fields = new InputFile(source, given, false).firstHeading().geometryFields();
     String y = fields.size() == 2 ? fields.getLast().name() : "";
     return GeometryNames.saysWgs84(y)
-        || (GeometryNames.isLatitude(y) && !InputOptions.isInDegrees(system));
+        || (GeometryNames.isLatitude(y) && !CrsTables.isInDegrees(system));
   }
 
   /** Whether the geometry is made from columns of which the file itself declares no system. */
@@ -84,12 +85,11 @@ public final class InputFile {
         int system = given.sridOfDefinition(source.sidecarText("prj"));
         return describesOtherColumns(system, given) ? given : given.declaring(system);
       }
-      Map<String, String> constants = partitionKeys(given);
-      return SystemColumn.among(List.copyOf(constants.keySet())).stream()
-          .filter(_ -> isTableOfValues(given))
-          .flatMap(column -> column.sridOf(constants.get(column.name())).stream().boxed())
-          // Darwin Core's coordinates are always degrees.
-          .filter(system -> source.description().isEmpty() || InputOptions.isInDegrees(system))
+      if (SystemColumn.among(List.copyOf(partitionKeys(given).keySet())).isEmpty()
+          || !isTableOfValues(given)) {
+        return given;
+      }
+      return systemsOfKeys(given).stream()
           .filter(system -> !describesOtherColumns(system, given))
           .findFirst()
           .map(given::declaring)
@@ -97,6 +97,16 @@ public final class InputFile {
     } catch (IOException | IllegalArgumentException | SqlException e) {
       throw new IllegalArgumentException(name() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the systems that its folders or its descriptor name. */
+  List<Integer> systemsOfKeys(InputOptions given) {
+    Map<String, String> keys = partitionKeys(given);
+    return SystemColumn.among(List.copyOf(keys.keySet())).stream()
+        .flatMap(column -> column.sridOf(keys.get(column.name())).stream().boxed())
+        // Darwin Core's coordinates are always degrees.
+        .filter(system -> source.description().isEmpty() || CrsTables.isInDegrees(system))
+        .toList();
   }
 
   /** Whether the user has named the system, which overrules all that the file declares. */

@@ -96,12 +96,7 @@ public record InputOptions(
 
   /** Whether coordinates are known to be degrees, and so have no thousands. */
   public boolean inDegrees() {
-    return isInDegrees(sridOrLonLat());
-  }
-
-  public static boolean isInDegrees(int system) {
-    return system == Geometries.WGS_84
-        || (CrsTables.isBuiltIn(system) && !Double.isNaN(CrsTables.meanRadius(system)));
+    return CrsTables.isInDegrees(sridOrLonLat());
   }
 
   /** The SRID of a file that names its system, as "EPSG:3857" or "urn:ogc:def:crs:OGC::CRS84". */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -23,6 +24,9 @@ final class RowCoordinates {
   private final int usualSrid;
   private final List<SystemColumn> systems;
 
+  /** The systems that the keys of its folders name. */
+  private final List<Integer> keyed;
+
   /** The system that is declared for all the rows, or null. */
   private final Integer declared;
 
@@ -37,6 +41,7 @@ final class RowCoordinates {
     positions = List.of();
     usualSrid = srid;
     declared = null;
+    keyed = List.of();
     systems = List.of();
     namedAsDegrees = false;
   }
@@ -63,7 +68,9 @@ final class RowCoordinates {
     declared = file.hints().srid();
     if (file.isSystemGiven() || GeometryNames.saysWgs84(y)) {
       systems = List.of();
+      keyed = List.of();
     } else {
+      keyed = file.systemsOfKeys(file.hints());
       systems =
           positions.size() < 2
               ? SystemColumn.ofShapesAmong(meanings)
@@ -72,7 +79,7 @@ final class RowCoordinates {
   }
 
   boolean systemVaries() {
-    return !systems.isEmpty();
+    return !systems.isEmpty() || !keyed.isEmpty();
   }
 
   /**
@@ -81,14 +88,14 @@ final class RowCoordinates {
    * datum.
    */
   private int sridOf(List<String> values) {
-    if (systems.isEmpty()) {
+    if (!systemVaries()) {
       return usualSrid;
     }
-    NavigableSet<Integer> claims = new TreeSet<>();
+    NavigableSet<Integer> claims = new TreeSet<>(keyed);
     Optional.ofNullable(declared).ifPresent(claims::add);
     systems.forEach(column -> column.sridOf(values.get(column.position())).ifPresent(claims::add));
-    boolean inDegrees = namedAsDegrees || claims.stream().allMatch(InputOptions::isInDegrees);
-    claims.removeIf(srid -> InputOptions.isInDegrees(srid) != inDegrees);
+    boolean inDegrees = namedAsDegrees || claims.stream().allMatch(CrsTables::isInDegrees);
+    claims.removeIf(srid -> CrsTables.isInDegrees(srid) != inDegrees);
     if (claims.size() > 1) {
       throw InputRow.bad("it is given the systems " + claims + "; say which with --from-srid");
     }
@@ -102,8 +109,8 @@ final class RowCoordinates {
 
   /** A catalogue of images has shapes in degrees, beside the projected system of each image. */
   private Geometry unambiguous(Geometry shape) {
-    if (shape.getSRID() != usualSrid
-        && !InputOptions.isInDegrees(shape.getSRID())
+    if ((shape.getSRID() != usualSrid || !keyed.isEmpty())
+        && !CrsTables.isInDegrees(shape.getSRID())
         && DEGREES.covers(shape.getEnvelopeInternal())) {
       throw InputRow.bad(
           "its coordinates may be degrees, or be in the system %d that it names; say which with --from-srid"
@@ -124,7 +131,7 @@ final class RowCoordinates {
   private double ordinate(List<String> values, int at, int srid, String place) {
     String text =
         spellings.coordinate(
-            names.get(at), values.get(at), InputOptions.isInDegrees(srid), csv, place);
+            names.get(at), values.get(at), CrsTables.isInDegrees(srid), csv, place);
     return (Double) TextFormat.parse(Type.DOUBLE, text);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.DateOrder;
 import org.geoquilt.data.type.Type;
@@ -60,7 +61,7 @@ final class SpellingSurvey implements RowVisitor {
             && systems.stream()
                 .filter(column -> column.position() < row.values().size())
                 .flatMapToInt(column -> column.named(row.values().get(column.position())).stream())
-                .allMatch(InputOptions::isInDegrees);
+                .allMatch(CrsTables::isInDegrees);
     for (int at = 0; at < row.values().size(); at++) {
       String value = row.values().get(at);
       if (value != null && !Spellings.meansNull(value)) {

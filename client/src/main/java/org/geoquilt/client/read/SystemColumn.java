@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.crs.CrsIdentifier;
+import org.geoquilt.data.type.Geometries;
 
 /**
  * A column that names each row's coordinate system, by a code or by its datum.
@@ -16,7 +17,7 @@ import org.geoquilt.crs.CrsIdentifier;
  * @param isCertain whether its name can mean nothing else. A column "crs" may also hold the codes
  *     of railway stations, so there only a code, or a datum with its year, counts
  */
-record SystemColumn(String name, int position, boolean isCertain) {
+public record SystemColumn(String name, int position, boolean isCertain) {
   private static final Pattern CERTAIN =
       Pattern.compile("(?i)\\s*(geodetic[ _]?datum|epsg([ _]?code)?|srid)\\s*");
   private static final Pattern POSSIBLE = Pattern.compile("(?i)\\s*[cs]rs\\s*");
@@ -39,7 +40,7 @@ record SystemColumn(String name, int position, boolean isCertain) {
   }
 
   /** The same for a column of shapes. Darwin Core's footprint has a system of its own. */
-  static List<SystemColumn> ofShapesAmong(List<String> names) {
+  public static List<SystemColumn> ofShapesAmong(List<String> names) {
     int own = Iterables.indexOf(names, "footprintSRS"::equalsIgnoreCase);
     return own < 0 ? among(names) : List.of(new SystemColumn(names.get(own), own, true));
   }
@@ -47,9 +48,7 @@ record SystemColumn(String name, int position, boolean isCertain) {
   /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */
   OptionalInt sridOf(String value) {
     OptionalInt srid = named(value);
-    boolean isMissing =
-        value == null || Spellings.meansNull(value) || UNKNOWN.matcher(value.strip()).matches();
-    if (srid.isEmpty() && isCertain && !isMissing) {
+    if (srid.isEmpty() && mustBeKnown(value)) {
       throw InputRow.bad(
           "its %s \"%s\" is not a known system; write an EPSG code, or give --from-srid"
               .formatted(name, value));
@@ -70,5 +69,18 @@ record SystemColumn(String name, int position, boolean isCertain) {
     return isCertain || PlainText.endsInDigit(text)
         ? CrsIdentifier.ofDatum(text)
         : OptionalInt.empty();
+  }
+
+  /** Whether a load would not take a shape beside this value for one in WGS 84. */
+  public boolean deniesLonLat(String value) {
+    OptionalInt srid = named(value);
+    return srid.isPresent() ? srid.getAsInt() != Geometries.WGS_84 : mustBeKnown(value);
+  }
+
+  private boolean mustBeKnown(String value) {
+    return isCertain
+        && value != null
+        && !Spellings.meansNull(value)
+        && !UNKNOWN.matcher(value.strip()).matches();
   }
 }
