@@ -225,6 +225,12 @@ class DeclaredPlacesTest extends FileCases {
         INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900914, '+proj=laea +lat_0=50 +lon_0=11 +datum=WGS84')""");
     Path file = workspace.export("SELECT ST_Point(0, 0, 900914) AS geom", name);
     assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly("POINT(11 50)");
+
+    file =
+        workspace.export(
+            "WITH RECURSIVE s(n) AS (SELECT 1 UNION SELECT n FROM s) SELECT ST_Point(n, n, 4326) FROM s",
+            name);
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly("POINT(1 1)");
   }
 
   /** Both rows have the same small ring. The second runs clockwise, and so means all the rest. */

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Type;
@@ -26,12 +27,16 @@ final class ConvertedQuery {
   private static final String ADDED_SYSTEMS =
       "SELECT 1 FROM pg_tables WHERE schemaname = 'public' AND tablename = 'spatial_ref_sys'";
 
+  /** Such a query cannot be a subquery, so only the client can transform its shapes. */
+  private static final Pattern RECURSIVE = Pattern.compile("(?i)\\bwith\\s+recursive\\b");
+
   private ConvertedQuery() {}
 
   /** Starts a query. If its columns prove to need a conversion, it starts again with that. */
   static ResultSet run(Statement statement, String sql, ExportFormat format) throws SQLException {
     boolean transforms =
         (format == ExportFormat.GEOJSON || format == ExportFormat.GEOPARQUET)
+            && !RECURSIVE.matcher(sql).find()
             && !TextResults.rows(statement.getConnection(), ADDED_SYSTEMS).isEmpty();
     ResultSet result = statement.executeQuery(sql);
     ResultSetMetaData columns = result.getMetaData();
