@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** Runs the definitions of a backup in a connection's open transaction. */
 record DefinitionRunner(Connection connection) {
@@ -32,9 +33,10 @@ record DefinitionRunner(Connection connection) {
   }
 
   /**
-   * Does the same, but leaves out each grant, policy or parameter that the gateway finds invalid,
-   * and returns a remark for it. Any user can store those, so they must not stop a restore. A table
-   * gets all its policies or none, since it would show more rows without a restrictive one.
+   * Does the same, but leaves out each function, grant, policy or parameter that the gateway finds
+   * invalid, and returns a remark for it. Any user can store those, so they must not stop a
+   * restore. A table gets all its policies or none, since it would show more rows without a
+   * restrictive one.
    */
   List<String> runSkippingInvalid(List<Manifest.Definition> definitions) throws SQLException {
     Map<Object, List<Manifest.Definition>> groups =
@@ -81,6 +83,7 @@ record DefinitionRunner(Connection connection) {
   private static boolean blamesDefinition(SQLException failure) {
     return failure.getSQLState() != null
         && SqlException.blamesStatement(failure.getSQLState())
+        && !failure.getSQLState().equals(SqlState.DUPLICATE_FUNCTION.code())
         && !failure.getMessage().startsWith("ERROR: " + FORGED);
   }
 
@@ -88,6 +91,7 @@ record DefinitionRunner(Connection connection) {
   private static boolean mayBeLeftOut(Manifest.Definition definition) {
     String sql = definition.sql();
     return definition.isPolicy()
+        || definition.kind().equals("function")
         || Stream.of("GRANT ", "ALTER DEFAULT PRIVILEGES ", "ALTER ROLE ").anyMatch(sql::startsWith)
         || (sql.startsWith("REVOKE ") && !sql.endsWith(" FROM PUBLIC"));
   }

@@ -279,8 +279,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     List<Manifest.Definition> waiting =
         new ArrayList<>(definitions.stream().filter(Restore::isUntypedView).toList());
     List<String> said =
-        define(
-            definitions.stream().filter(each -> !isUntypedView(each) && !isCounter(each)).toList());
+        new DefinitionRunner(connection)
+            .runSkippingInvalid(
+                definitions.stream()
+                    .filter(each -> !isUntypedView(each) && !isCounter(each))
+                    .toList());
     while (!waiting.isEmpty()) {
       List<String> reasons = define(waiting);
       Set<String> made = present("kind IN ('table', 'view', 'broken view')");

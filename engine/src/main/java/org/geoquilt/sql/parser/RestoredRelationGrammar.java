@@ -148,7 +148,7 @@ final class RestoredRelationGrammar {
   private void constraint(TableBuilder builder) {
     String name = wholeName();
     if (tokens.accept("check")) {
-      builder.addCheck(name, tokens.bracketed(this::expression));
+      builder.addStoredCheck(name, tokens.bracketed(this::expression));
       return;
     }
     boolean primary = tokens.accept("primary", "key");

@@ -371,6 +371,11 @@ public final class TableBuilder implements TableDefinitionEditor {
     rewrites = true;
   }
 
+  /** Adds a check from a backup without parsing it, since this release may refuse its text. */
+  void addStoredCheck(String constraint, String condition) {
+    state(new TableRule.Check(rules.freeName(name, constraint, "check"), condition));
+  }
+
   @Override
   public void dropConstraint(String constraint, boolean ifExists) {
     rules.dropConstraint(name, constraint, ifExists);

@@ -21,6 +21,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
+import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.RowSecurity;
 import org.geoquilt.sql.tree.TableName;
 
@@ -160,7 +161,11 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
   private String policy(String table, Table guarded, Policy stored) {
     if (RowSecurity.fits(stored, guarded, namespace)) {
       Policy current =
-          stored.mapConditions(text -> RowSecurity.currentText(stored, text, guarded, namespace));
+          stored.mapConditions(
+              text ->
+                  SchemaDump.orStored(
+                      () -> RowSecurity.currentText(stored, text, guarded, namespace),
+                      PolicyColumns.named(text, guarded)));
       return createPolicy(table, current, stored.permissive());
     }
     return createPolicy(table, stored.mapConditions(_ -> "false"), false) + BROKEN;

@@ -27,6 +27,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
@@ -124,8 +125,22 @@ public record SchemaDump(
   }
 
   private static void addFunction(UserFunction function, Namespace namespace, List<Object[]> rows) {
-    String sql = FunctionText.current(function, namespace).createStatement(namespace);
+    String sql =
+        orStored(() -> FunctionText.current(function, namespace), function)
+            .createStatement(namespace);
     rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
+  }
+
+  /** An earlier release may have stored a text that this one refuses. It must stop no backup. */
+  static <T> T orStored(Supplier<T> withTodaysNames, T stored) {
+    try {
+      return withTodaysNames.get();
+    } catch (SqlException refusal) {
+      if (!refusal.blamesStatement()) {
+        throw refusal;
+      }
+      return stored;
+    }
   }
 
   /** These come last, since they name both relations and roles. */
@@ -267,7 +282,7 @@ public record SchemaDump(
       return form.formatted(
           name.sql(),
           columns.isEmpty() ? "" : " (" + names(columns) + ")",
-          ViewText.current(view, namespace));
+          orStored(() -> ViewText.current(view, namespace), view.query()));
     }
     return Stream.concat(
             table.namedColumns().stream().map(column -> column(column, table, namespace)),
