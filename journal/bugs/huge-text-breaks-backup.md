@@ -9,6 +9,7 @@
 **Fix.** `RowSizeLimit` refuses a new row of more than a sixteenth of the writing node's heap, or of the smallest worker's, with 54000. Each worker notes its heap in the catalog, and a gateway reads those notes only for a row of over 4 MiB. My first fix went by the writing node alone, and the bug stayed, because the gateway was larger than the worker. With a worker's heap of 512 MiB, rows of 30 MiB were backed up and restored: ASCII, a text that Java keeps in UTF-16, six such rows in one table, and a line of two million vertices.
 Streaming a value in pieces lost for now, since storage, the network and the client all hold values whole. 
 A row that an earlier release stored is not bound by the limit. The buffers of messages fitted such a value exactly, and then doubled for the next byte, so they now get a sixteenth of slack (`ByteSinkTest`, which failed without that).
+With a worker's heap of 1 GiB, a text of 140 MiB from release 0.3 was then backed up and restored in two runs of two. One of 230 MiB still needs more memory.
 
 **Test.** `RowSizeLimitTest`. Without the fix the long rows were accepted. `HugeRowTest` covers the smallest worker, and was not run without the fix.
 
