@@ -2,8 +2,11 @@ package org.geoquilt.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
+import org.geoquilt.node.TcpProxy;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,19 @@ class PageHeaderTest extends PageFixture {
       assertThat(browser.evaluate(right).asInt()).isLessThanOrEqualTo(340);
     } finally {
       browser.devTools("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  @Test
+  void testBadgeTellsOfAGatewayThatIsSilent() throws IOException {
+    try (TcpProxy proxy =
+        new TcpProxy(HostAndPort.fromParts("127.0.0.1", cluster.consolePort(1)))) {
+      openAs(ADMINISTRATOR, "http://" + proxy.address() + "/");
+      browser.awaitText("#health", "worker");
+      proxy.cut();
+      browser.awaitText("#health", "no answer");
+      proxy.heal();
+      browser.awaitText("#health", "worker");
     }
   }
 }

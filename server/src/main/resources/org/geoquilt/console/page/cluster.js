@@ -12,6 +12,10 @@ const UNWATCHED_MILLIS = 10_000;
 
 /** A large cluster takes longer to survey, and is asked that many times as rarely. */
 const REST_FACTOR = 5;
+const LONGEST_REST_MILLIS = 30_000;
+
+/** After so long without an answer, the last one is no longer shown. */
+const PATIENCE_MILLIS = 10_000;
 
 const MOODS = { up: "good", finished: "good", committed: "good", down: "bad", failed: "bad", aborted: "bad" };
 
@@ -151,11 +155,13 @@ export async function watch(inspect) {
   for (;;) {
     const started = performance.now();
     const woken = new Promise((resolve) => (wake = resolve));
+    const doubt = setTimeout(() => showHealth("bad", "no answer from the gateway"), PATIENCE_MILLIS);
     const error = document.hidden ? null : await survey(inspect).then(() => null, (thrown) => thrown);
+    clearTimeout(doubt);
     if (error) showFailure(error);
     const usual = quilt.isShown() || !byId("cluster").hidden ? WATCHED_MILLIS : UNWATCHED_MILLIS;
     // The time that a failure took says nothing of the cluster's size.
     const rest = error && error.code !== api.DENIED ? WATCHED_MILLIS : Math.max(usual, REST_FACTOR * (performance.now() - started));
-    await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, rest))]);
+    await Promise.race([woken, new Promise((resolve) => setTimeout(resolve, Math.min(rest, LONGEST_REST_MILLIS)))]);
   }
 }
