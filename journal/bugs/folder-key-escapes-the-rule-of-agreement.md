@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** The case as it was found had a third scene, in which a shape's own `SRID=` prefix contradicts a column. The prefix wins on purpose, since [an export needs that](own-csv-is-shifted-twice.md). The kept case asserts that instead.
+A shape's own prefix must agree too, unless it is 4326, which [an export needs](own-csv-is-shifted-twice.md). The rule had also refused 4979 beside WGS 84. `testDeclarationsThatDisagreeAreRefused` and `testWgs84WithHeightsAgreesWithItsDatum` failed for those two.

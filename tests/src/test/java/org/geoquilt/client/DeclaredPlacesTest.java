@@ -277,6 +277,8 @@ class DeclaredPlacesTest extends FileCases {
   @Test
   void testDeclarationsThatDisagreeAreRefused() throws Exception {
     assertRefused(
+        null, "epsg,wkt\n32633,SRID=32634;POINT(500000 5000000)\n", "32634", "--from-srid");
+    assertRefused(
         null, "epsg,geodeticDatum,lon,lat\n4326,Tokyo,139.7,35.6\n", "line 2", "--from-srid");
 
     file("a.prj", "PROJCS[\"Mercator\",AUTHORITY[\"EPSG\",\"3857\"]]");
@@ -339,5 +341,11 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly(UNSHIFTED);
     assertThat(workspace.csv("SELECT ST_Point(1, 2, 4326), 'WGS84' AS geodeticdatum"))
         .containsExactly("POINT(1 2),WGS84");
+  }
+
+  @Test
+  void testWgs84WithHeightsAgreesWithItsDatum() throws Exception {
+    assertThat(loaded(null, "epsg,geodeticDatum,lon,lat\n4979,WGS84,139.7,35.6\n", PLACE))
+        .containsExactly(UNSHIFTED);
   }
 }

@@ -58,15 +58,18 @@ class HiddenCountsTest extends RightsFixture {
     assertThat(leo.run(query.replace("$", table))).containsExactly("1");
   }
 
-  @Test
-  void testOnlySystemOfHiddenRowsCausesNoError() throws SQLException {
+  @ParameterizedTest
+  @CsvSource({"999, 1", "50000, 50000"})
+  void testOnlySystemOfHiddenRowsCausesNoError(int dens, int woods) throws SQLException {
+    administrator.run("DROP TABLE IF EXISTS dens, woods");
     createNests("dens", "NOT rare");
     administrator.run(
         """
         TRUNCATE dens;
-        INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, 50000) g;
-        CREATE TABLE woods AS SELECT ST_MakeEnvelope(g / 1e3, 0, g / 1e3 + 0.01, 1, 4326) AS geom FROM generate_series(1, 50000) g
-        """);
+        INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, %d) g;
+        CREATE TABLE woods AS SELECT ST_MakeEnvelope(g / 1e3, 0, g / 1e3 + 0.01, 1, 4326) AS geom FROM generate_series(1, %d) g
+        """
+            .formatted(dens, woods));
 
     assertThat(
             leo.run(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,5 +90,15 @@ class ResumedCursorTest extends RightsFixture {
     administrator.run("REVOKE ALL ON revoked_view FROM ann; DROP VIEW revoked_view");
 
     assertDenied(ann, "FETCH c");
+  }
+
+  @Test
+  @KnownBug(name = "anothers-revoke-stops-a-cursor", failsWith = "permission denied")
+  void testCursorOutlivesADropThatComesWithAnothersRevoke() throws SQLException {
+    declare("others");
+
+    administrator.run("REVOKE ALL ON others_view FROM ann; DROP VIEW others_view");
+
+    assertThat(leo.run("FETCH c")).containsExactly("2");
   }
 }

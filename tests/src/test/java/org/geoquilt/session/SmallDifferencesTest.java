@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -87,8 +88,14 @@ class SmallDifferencesTest {
         "SELECT count(*) OVER (w PARTITION BY share) FROM plots WINDOW w AS (PARTITION BY id)",
         "SELECT percentile_disc(1 ORDER BY id DESC) WITHIN GROUP (ORDER BY id) FROM plots"
       })
-  void testLaterOfTwoClausesCounts(String query) throws SQLException {
-    assertThat(sql.run(query)).containsOnly("60");
+  @KnownBug(name = "small-sql-differences", failsWith = "Expecting code to raise")
+  void testTwoClausesOfOneKindAreRefused(String query) {
+    assertThatThrownBy(() -> sql.run(query))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            e ->
+                assertThat(e.getSQLState())
+                    .isEqualTo(query.contains("WINDOW") ? "42P20" : "42601"));
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import org.locationtech.jts.geom.Geometry;
  */
 final class RowCoordinates {
   private static final Envelope DEGREES = new Envelope(-180, 180, -90, 90);
+
+  private static final int WGS_84_WITH_HEIGHTS = 4979;
 
   private final Spellings spellings;
   private final CsvLayout csv;
@@ -87,13 +90,17 @@ final class RowCoordinates {
    * agree. A projected one never means a longitude and a latitude. For others it goes before a
    * datum.
    */
-  private int sridOf(List<String> values) {
+  private int sridOf(List<String> values, Integer... own) {
     if (!systemVaries()) {
       return usualSrid;
     }
     NavigableSet<Integer> claims = new TreeSet<>(keyed);
     Optional.ofNullable(declared).ifPresent(claims::add);
     systems.forEach(column -> column.sridOf(values.get(column.position())).ifPresent(claims::add));
+    Collections.addAll(claims, own);
+    if (claims.contains(Geometries.WGS_84)) {
+      claims.remove(WGS_84_WITH_HEIGHTS);
+    }
     boolean inDegrees = namedAsDegrees || claims.stream().allMatch(CrsTables::isInDegrees);
     claims.removeIf(srid -> CrsTables.isInDegrees(srid) != inDegrees);
     if (claims.size() > 1) {
@@ -102,9 +109,18 @@ final class RowCoordinates {
     return claims.isEmpty() ? usualSrid : claims.getFirst();
   }
 
-  /** Gives a shape the system of its row. */
+  /**
+   * Gives a shape the system of its row, unless it has its own. That must agree with the row's too,
+   * except WGS 84, by which an export overrules a column that is out of date.
+   */
   Geometry locate(Geometry shape, List<String> values) {
-    return unambiguous(Geometries.withSrid(shape, sridOf(values)));
+    if (shape.getSRID() == 0) {
+      return unambiguous(Geometries.withSrid(shape, sridOf(values)));
+    }
+    if (shape.getSRID() != Geometries.WGS_84) {
+      var _ = sridOf(values, shape.getSRID());
+    }
+    return shape;
   }
 
   /** A catalogue of images has shapes in degrees, beside the projected system of each image. */

@@ -194,7 +194,7 @@ public record ShapeColumns(
         shape = Geometries.withSrid(shape, other.getSRID());
       }
     }
-    return shape != null && shape.getSRID() == 0 ? coordinates.locate(shape, values) : shape;
+    return shape == null ? null : coordinates.locate(shape, values);
   }
 
   /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */

@@ -105,7 +105,7 @@ class ShardMovesTest {
     assertThat(holdings(grown).get("w" + workers) / share).isGreaterThan(0.7);
     assertThat(shrunk.weightCopiedFrom(large) / share).isLessThan(2);
     assertThat(busiestReader(grown)).isLessThan(1.08);
-    assertThat(busiestReader(shrunk)).isLessThan(1.08);
+    assertThat(busiestReader(shrunk)).isLessThan(1.05);
   }
 
   /** The third worker completes a group, so its step is the dearest by far. */
