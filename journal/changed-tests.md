@@ -361,3 +361,52 @@ The other tests that are new since 7e613a31 were afterwards added to, reformatte
 
 A second model read two more changes, and found both as strict as before. `faults/cases/batches-take-away-row-locks` replaces the saved case of that name, which sets the deleted `geoquilt.lock_takeover_timeout`.
 `SavepointsTest.aCursorThatWasCancelledDoesNotSeemToHaveEnded` had asserted the bug `timeout-ends-an-older-cursor`. The lone column that `FaithfulValuesTest` lost is now a test that is expected to fail.
+
+## Since d1e5b2ee
+
+The verdicts are those of a model that wrote none of the changes. The last commit that it read is 661b8fcd.
+It ran a test only where a row gives a result, and did so at 94172ed3. All 54 planted patches pass `git apply --check` there.
+
+| commit | test | what changed | verdict |
+|---|---|---|---|
+| fa95d029 | `IsolationLevelsTest.aCopyThatHasTheLoadIsNoConflict` | Two blocks that copy a table whole, and then empty it again, must get 40001 instead of committing. | **Weaker**, by decision. They pinned no bug, since they lost no row. The replacement asserts the kept row, and `ReloadsTest` gained four blocks that did lose one. To restore them, excuse a whole copy that is kept, and move both back. |
+| 7d892944 | `LockWaitsTest.testChangedRowIsJoinedOnlyToItsFormerPartners`, new since d1e5b2ee | An `UPDATE` with a correlated subquery replaced `DELETE FROM t WHERE n IN (SELECT n FROM plain)`. | **Weaker** than its first version. The removed statement pinned no bug, and fails today: it deletes a row that PostgreSQL spares. To restore it, add it again as a test that is expected to fail, with the row (1, 2) left. |
+| 02ffe836 | `ResumedCursorTest`, new since d1e5b2ee | The view that is revoked and dropped has its own test, which no longer asserts that a loader's cursor goes on. | **Weaker** than its first version. That assertion pinned no bug, and fails today: the loader is denied, though only another user lost a right. To restore it, assert that the loader's `FETCH` gives 2, in a test that is expected to fail. |
+| 12de20d5 | `RandomSchedulesTest` | A second test draws definitions. After its first run had failed, it stopped changing a column's type. | The old test is as strict. The new one is **weaker** than its first form. To restore it, add a test that is expected to fail, in which `UPDATE ... RETURNING n` waits for a change of that column's type and must not get 0A000. |
+| ed382432 | `SmallDifferencesTest`, new since d1e5b2ee | Four statements that PostgreSQL rejects must be answered again. | **Weaker** than its first version, by decision, since the refusals stopped backups of stored views. To restore it, refuse only new statements, and assert 42P20 and 42601 again. |
+| 46ed5f77 | `HiddenCountsTest.testOnlySystemOfHiddenRowsCausesNoError`, new since d1e5b2ee | Two tables of 50,000 rows replaced tables of 999 rows and of one row. | Stricter for large tables, but **weaker** for small ones. The old input still passes. To restore it, run both sizes. |
+| 8cd746fb | `faults/cases/rolling-upgrade-fails-large-writes` | It upgrades the coordinator first, whereas the case as it was reported upgrades the worker first. | **Weaker** than its original, since it omits the reported order. To restore it, stop `worker-1`. Against release 0.3 both forms now stop every node, and so equal their control. |
+| 659103b9 | `faults/cases/folder-key-escapes-the-rule-of-agreement` | A shape whose `SRID=` prefix contradicts its `epsg` column must be placed by the prefix. The case as it was reported demands a refusal. | **Weaker** than its original, by decision, since exports rely on the prefix. The manual now says so. To restore it, refuse such a contradiction unless the file is an export, and demand that none of the three files loads. |
+| 0d636467 | `ShardMovesTest` | The balance after growth must be within 1.05 again. Growth from 32 to 33 workers is back, and its limit on copies is expected to fail. | Stricter, but still **weaker** than before 22e3b3d1. To restore it, lower the limit on the busiest reader after a worker leaves from 1.08 to 1.05. The five passing inputs give at most 1.003. |
+| 0d636467 | `PlacementTest` | The test of sampling noise has 24 workers again. The limit of 1.07 for 32 workers is back, and is expected to fail. | Strict again. The first passes because `LayoutDrift` was mended. |
+| 0d636467 | `GroupJoinTest` | More than 20 queries must use the group join again. Each seed has ten queries instead of six. | Strict again in the number of group joins. The floor needs the added queries: the old 60 give 19, and all 100 give 31. |
+| 0d636467 | `SubjoinClassesTest` | The floor is `SEEDS / 8` again. | Strict again. It passes. |
+| a21e6fbc | `faults/blackbox/savepoints.py` | `ROLLBACK TO` may no longer give 40000 after 58000. | Strict again. The file is as it was before ce162788. |
+| a7708f9f, a21e6fbc | `IsolationLevelsTest`, `RowConflictsTest`, `SavepointsTest`, `TransactionsTest`, `UniqueKeysTest`, `RandomChangesTest`, `Script` | They use the real locks, and `ForgetfulKeeper` only around single races. | Stricter. The old assertions and seeds remain. Under locks, every increment must succeed, and an equal key must wait. |
+| 12de20d5 | `ReservationTest`, `ControllerTest`, `NamespaceConflictsTest` | One case of each uses that keeper, since its thread would now wait for a table's lock. | As strict. The statements and assertions are the same, and new tests assert such waits under real locks. |
+| a21e6fbc | `SavepointsTest.whatCannotBeUndoneEndsTheSession` | Its two inputs must now be undone. | Rightly changed. They pinned the bug. The exact rows are asserted, and the old assertions remain for a savepoint with 500 others on each side. |
+| 507c72d6, c00a7cb8 | The simulation's `Client`, `Referee`, `Run` and `SimulatedHistory` | No replica with a gap may count for a load, and every tenth seed has a further run. | Stricter. The clients draw in the same order, but a seed plays otherwise, since loads probe more workers. |
+| 507c72d6 | `ReplicaTallyTest` | A worker that syncs also answers a probe. | As strict. The old assertions remain, and two new tests give other answers. |
+| a4ce64e9, 616c5005, 0d15a7aa | `acknowledge-retry.patch`, `quorum-for-each-part.patch`, `late-discard-cuts-load.patch`, `replace-before-manifest.patch` | They follow their code. | As strict. They plant the same bugs, and the simulation caught all four. |
+| 6fc647e6 | `faults/planted/tests.sh` | It replaces `exchanges.sh`, and also plants the patches of storage. | As strict. The exchanges have the same tests and patches. |
+| 7fbe65a6, 72e8558a, f74e4b82, a98b15c7, b07d8a08, 52034c40 | `faults/cases/expected-failures` | All ten cases left the list. | Rightly changed. CI no longer runs them, but each bug has a test in the suite. |
+| 616c5005, 602135a1 | `faults/cases/forced-recovery-across-an-upgrade`, `case.py` | The start of several nodes moved to `case.py`. | As strict. An exception in a start now reaches its caller. |
+| 582438b2 | `faults/cases/function-of-names-spoils-an-old-backup` | It checks each backup and restores it into a new cluster. The case as it was reported restores into the same one. | As strict. Both backups must give all rows. |
+| 89efc2ab, dbf5e812, c2933a34 | `HiddenOrderTest` | Two expected failures became two of 21 cases that must pass. | Stricter. Their statements and assertions are the same. |
+| 52034c40, 9d090973, c68958ed, 30cc5015, 5999187f | `FaithfulValuesTest`, `CopyPinsTest`, `SqlFunctionsTest`, `MixedSridsTest` | Five tests are no longer expected to fail. | Stricter. Every input and assertion remains. |
+| e7d744f9, 49de84c7 | `PassedOverFilesTest`, `MonitorTest` | A folder that is left out must be named. The codes that the manual gives for an alarm must be in its rules and in the metrics. | Stricter. The old assertions remain. |
+| 0fa5b6c4 | `CommentsTest`, `EarlyBindingTest` | A column keeps its number after a drop, and the dropped one keeps a row in `pg_attribute`. | Rightly changed. The old answers pinned differences from PostgreSQL, and the new ones are exact. |
+| 0fa5b6c4 | `TranscriptsTest` | `has_column_privilege` with a column's number is no longer refused. | Rightly changed. The refusal came from the shifting numbers, and `ReflectionTest` asserts the answers. |
+| e5138497 | `ReadsOfEditorsTest` | `ST_EstimatedExtent` must give an exact box instead of NULL. | Rightly changed. The old answer pinned a stub. |
+| 48ec8de1 | `BackupTest`, `CatalogMigrationTest` | The numbers of the formats are one higher. | As strict. The next format is still refused. |
+| 77927e36 | `NamesakeTest`, new since d1e5b2ee | A temporary view no longer prevents `DROP ROLE`. | Rightly changed. The refusal let any user block the drop. The test asserts that the view gets no rights from a later role of that name. |
+| f525f639 | `QueryFunctionsTest`, new since d1e5b2ee | A quoted body with backslashes gives a value instead of 0A000. | Rightly changed. The value is exact, and the refusal is still asserted for a view. |
+| 4151fb12 | `QueryReplayTest` | The replay names the administrator as its user. | Stricter. The old assertions remain, and a policy must bind another user's replay. |
+| 0d15a7aa, ea3583db, 616c5005, d73b3d80, c00a7cb8 | `LayeredView`, `SalvageTest`, `SegmentStoreTest`, `LayersTest`, `DeletionSitesTest`, `DecisionsTest`, `HealingTest`, `SimulatedWorker`, `LostColumnTest`, `MissedCommitTest`, `LoggedSegmentsTest` | The calls and names follow new interfaces. | As strict. No assertion changed. |
+| 4df552d6, 48ec8de1, 6f2042cd, 64e07a0e, 1ed93f91 | `UpgradeTest`, `CopiedClusterTest`, `RandomWaysBackTest` | Steps moved into methods that new tests share, and two roles can log in. | As strict. The seeds and assertions are the same. |
+
+The other existing tests were only added to. The other new programs in `faults/cases` that have an original differ from it at most in their opening comments.
+`batches-take-away-row-locks` has not changed since its last check.
+
+Eight of the nine weaker ones were then restored as the table asks, and nobody has checked that yet. The removed checks of `LockWaitsTest`, `ResumedCursorTest`, `RandomSchedulesTest` and `SmallDifferencesTest` are tests that are expected to fail.
+`HiddenCountsTest` runs both sizes, `ShardMovesTest` has 1.05, and both cases are their originals again. The two rows of `IsolationLevelsTest` stay as they are.

@@ -1,70 +1,73 @@
 # Open bugs
 
-The README names the worst of these. A case is a program in [faults/cases](../faults/cases/README.md). This page loses a line whenever a bug gets its file in [bugs](bugs).
+The README names the worst of these. This page loses a line whenever a bug is mended and gets its file in [bugs](bugs).
 
 ## With a test that CI expects to fail
 
-- In the suite, marked `@KnownBug`: `load-order-reveals-hidden-places`, `order-of-a-view-reveals-places`, `null-row-is-skipped-in-csv`, `lone-column-is-cut-at-its-comma`, `two-coordinators-after-power-loss`, `forced-recovery-keeps-space`, `zones-chosen-by-a-subquery`, `some-questions-do-not-scale`,
-  `grouping-by-a-function`, `refresh-over-a-table-function` and `repair-copies-too-much`.
-- The cases that `faults/cases/expected-failures` lists.
+Each is marked `@KnownBug` in the suite.
 
-## With a case that CI does not run
-
-They depend on timing, or need an earlier release: `upgraded-past-shows-deleted-secrets`, `large-updates-wait-in-quadratic-time`, `largest-reserves-stall-a-three-way-join`,
-`second-forced-recovery-is-not-accepted`, `running-nodes-miss-a-catalog-that-went-back`, `status-overlooks-lost-tiles` and `counting-at-one-gateway-stops-an-export`.
-
-- `large-updates-wait-in-quadratic-time` came with the [lock queues](lock-queues.md). One attempt did not mend it. The next suspect is that a load waits for merges while it holds its locks.
-- For `upgraded-past-shows-deleted-secrets`, history should record the version from which it knows changes of rights, and `PastTable` should refuse what is older.
+| name | what goes wrong | what was tried |
+|---|---|---|
+| `waiter-accepts-a-new-partner` | After a lock wait, a plain `IN` or `EXISTS` matches the changed row with a new partner. PostgreSQL skips the row. | Binding every semi-join to its former partners [lost edits under policies](bugs/waiting-update-under-a-policy-is-skipped.md), and was taken back. |
+| `piped-null-row-is-skipped` | `load` skips a row of NULLs that `query` wrote to standard output. | [Files are marked](bugs/null-row-is-skipped-in-csv.md), but a stream's header has gone by then. |
+| `lone-column-is-cut-at-its-comma` | `Area, ha` over `12,5` becomes two columns. | A refusal [also stopped ordinary files](bugs/plain-folders-and-files-are-refused.md). |
+| `groups-can-follow-hidden-places` | Groups follow a hidden integer key that is computed from a place, and a `LIMIT` picks them by their keys. | [Other keys are mended](bugs/distinct-sorts-by-hidden-places.md). |
+| `default-regclass-follows-the-name` | A `regclass` constant in a default, and by reading in a check, follows the name. | Views, functions and policies are bound. |
+| `long-geography-edges-are-inexact` | A distance to a long edge is off by metres, as in PostGIS. | No code was tried, since [two promises conflict](bugs/long-geography-edges-are-inexact.md). |
+| `small-sql-differences` | Most statements that only PostgreSQL rejects are still answered. | Refusals in the parser [stopped backups of stored views](bugs/refused-view-stops-backup-and-restore.md). |
+| `waiter-fails-after-a-change-of-type` | `RETURNING` gets 0A000 if it waited for a change of that column's type. | Nothing yet. |
+| `anothers-revoke-stops-a-cursor` | A cursor fails if one transaction revokes another user's right and drops the view. | Nothing yet. It came with [a mend](bugs/revoke-with-a-drop-spares-a-cursor.md). |
+| `two-coordinators-after-power-loss` | Nothing is served until all three run. | [No safe fix is known](bugs/two-coordinators-after-power-loss.md). |
+| `some-questions-do-not-scale`, `work-is-not-equal`, `growth-copies-too-much`, `repair-copies-too-much` | They miss limits of memory, balance and copied bytes. | They need work on speed. |
 
 ## Without a test
 
 **Lost data**
 
-- Any copy of a table, even of a part, lets the same block replace it and remove rows that came meanwhile (`CopiedTables`).
-- A replica with a gap still counts towards a load's quorum; see [the weaker rule](deleting-on-recorded-facts.md).
-- Labels of 0.1, and producers from backups of 0.3, have no user, so they give anybody 23G01. A label of 0.2 in the form `producer:NAME:N` is no longer restored from a backup of format 3.
-- A snapshot that is named after an owner has lost history lacks those tables, and its backup leaves them out without a warning. A huge row that 0.3 stored still stops a backup.
-- GeoParquet's `orientation` is ignored. A folder `epsg=4230`, and a `crs` such as `EPSG:4267 - NAD27`, are ignored. The fields `Rh+` and `Rh-` can be swapped if a later file changes their letter case.
-- With a bad block in every file of a small table, tiles once stayed missing. That was not tried again after the mending by sectors came back.
+- A huge row that 0.3 stored can stop a backup. On a worker with 1 GiB, 140 MiB works and 230 MiB fails.
+- After a restore into the same cluster, labels from after the backup still give 23G01. A snapshot lacks what history gave up before it was named. Both only get a warning.
+- Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. The stored data cannot tell them apart.
+- A foreign segment of 0.1 is believed if fewer than two other replicas run, and none has the part. A copy of an external ZooKeeper is not noticed.
+- With `--writers` and `--add-columns`, a failed load leaves the new columns. Durations in lists and structures lose their unit.
+- A PROJ string in a column `crs` is ignored, and so is an edited unit in PROJJSON. Each of these was seen once: an empty `footprintSRS` hides the datum, and a longitude of 200 beside a projected code is read as metres.
 
 **Wrong answers**
 
-- A volatile function does not see its own statement's writes. A waiting `DELETE ... USING` or `UPDATE ... FROM` joins a changed row to new partners, where PostgreSQL skips it.
-- A column that 0.3 merged into a file shows in a later column if a forced recovery loses it.
-- Beyond 65,000 versions, `as_of` with a time can read a neighbouring version. Result shards can miss rows if their sessions get different plans.
-- The differences that [functions](../docs/functions.md) and [SQL](../docs/sql.md) list.
+- A lost column shows in a later one after a forced recovery if 0.3 added both; see [ids of columns](column-ids.md).
+- A waiting `MERGE` updates a key that was just inserted, where PostgreSQL gives 23505. A waiter that calls a volatile function reads the latest rows in its other subqueries. The [isolation specs](isolation-specs.md) have more differences.
+- `random()` is drawn for each pair of a join if it comes through a function, a derived table or a term with a subquery.
+- Sizes of relations are NULL. `ST_OffsetCurve`, the Z of overlays, `ST_Covers` on geography and 7% of random `ST_AsMVTGeom` results differ from PostGIS (`small-shape-differences`).
+- A descending sequence can repeat numbers after an undo to an expired named snapshot.
 
 **Security**
 
-- `FETCH` goes on after its view gets `security_invoker`. `REFRESH` stores the caller's `current_setting` for another's view.
-- Roles have no ids, so a drop and a creation between a commit's check and its write pass. A policy's own columns are still stored as names.
-- `system.loads`, some errors, and the console's list of tables (`MapLayer.anywhere`) tell of hidden rows. The audit can lose the reads of a gateway's last 3 s. Four users can fill a gateway's heap, and a flood keeps logins out.
+- A subquery with `LIMIT` in `VALUES`, and a window function over groups, still pick rows by their places.
+- The console tells the SRID of hidden rows if their column declares none. A failed `ADD UNIQUE` prints an audited value without a record of a read.
+- A flood with varied user names keeps logins out, and the console's and the inner ports have no defence (`floods-keep-logins-out`). Eleven users together can starve others of a gateway's heap.
+- A login's record is lost if its gateway dies while the coordinators are away.
 
-**Broken promises**
+**Failures and broken promises**
 
-- An append can get 40001 beside a restart of its sequence, or after it has lost 300 races. Gateways that are paused in turn give 40001 to transactions that lock in one order.
-- SQLAlchemy 2 cannot connect through psycopg 3 (`sqlalchemy-cannot-connect-through-psycopg`). Without history, one named snapshot keeps every dropped table (`one-snapshot-keeps-every-dropped-table`).
-- `status` by the PG variables overlooks a dead gateway (`status-overlooks-a-dead-gateway`). `up --tls` renews nothing on a running cluster, and two error codes raise no alarm (`small-gaps-in-operating`).
-- A gateway without file descriptors gives undocumented errors (`gateway-without-descriptors-gives-other-errors`).
-- A query that has queued for 80 s is refused. A lost zone is rebuilt only by hand. After 32 MiB under savepoints, `ROLLBACK TO` ends the connection.
-- `faults/short` has gone silent beside a hung disk on a starved machine, and the cause is not proved.
+- A gateway that is silent for 10 s loses the transactions that have sent rows or created a table (`paused-gateway-fails-transactions`).
+- An append can get 40001 beside a restart of its sequence. A lone `INSERT` takes no table lock, so it can fail an open `ALTER TABLE`. A block that copies a whole table and then empties it gets 40001 beside a load.
+- A savepoint with 500 others on each side ends the connection. `label-rule-is-looser` and `open-load-is-listed-late` are unchanged.
+- A query that has queued for 80 s is refused (`queued-query-is-refused`). A cross join broadcasts the side with fewer rows, however wide (`broadcast-counts-rows-not-bytes`).
+- A policy of 0.3 beside a later overload is restored closed. A stopped cluster cannot move exactly two of three coordinators.
+- A column that the append of 0.3 erased from the catalog gives XX000. Loads that were aborted around a forced recovery keep their space.
+- The console, a `load` that reprojects, and the export of a recursive query do not know added reference systems.
+- Three tries did not reproduce `repeated-giant-in-a-semi-join`. `faults/short` has gone silent beside a hung disk on a starved machine, and the cause is not proved.
 
 ## Debts
 
-- Six test classes run wholly under `ForgetfulKeeper`, and so never meet the real locks; see [changed tests](changed-tests.md#since-7e613a31).
-- `Session`, `Transaction`, `Catalog`, `StatementBindings` and `LayerStore` have over 500 lines each.
-- The fixes' cost has not been timed by turns.
+- Backups, which hold SQL text, and `system.restore_table`, which uses stored objects, are still two ways back. Grants still store names; see [references to roles](references-to-roles.md).
+- The warm-up after a move with added columns, and the sync of `abandoned/`, were mended without a test.
+- The judges `editors.py` and `past.py` are still as loose as 0.3 left them, and `ScalingLawTest` has one expectation for all its questions.
 
 ## Leads
 
 These were seen once, or only read.
 
-- **Storage.** `WriteAheadLog` trusts a second sync after a failed one. One unreadable sector keeps a whole log file unread. The scrub does not give files of 0.3 their sector checksums.
-  `EpochValidator.histories` outlives a forced recovery, and may miss a conflict. ZooKeeper logged digest mismatches as coordinators rejoined. After growth from two workers, `settle` returned while tiles had two replicas.
-- **Restores.** A restore into the same cluster keeps later labels, so a load that is sent again may be refused. `restore --table` leaves out added reference systems.
-  Views and policies that 0.3 made may bind a later overload. A loader's `restore_table` under a new name shows his hidden rows to all loaders.
-- **Clients.** GDAL's PGDump output probably stores doubled backslashes. JDBC's errors name no constraint. `ADD d int DEFAULT 1, ALTER d DROP DEFAULT` gives 42703.
-- **Files.** An unpacked Darwin Core archive leaves out its subfolders, under one general note. A CSV without a geometry is refused for a `.prj` that names no known system.
-  A loader may rename an administrator's table to a staging table's name.
-- **Not yet tried by an independent test:** the console's fixes, the mending by sectors, unread manifests, long replays, the write quorum under partitions, the owners of labels, the coordinators' logs,
-  GeoArrow, S3 listings, `restore --table`, the pushdown of semi-joins, and each fix of a bug that the tests of the first fixes found.
+- **Storage.** ZooKeeper logged digest mismatches as coordinators rejoined. Nobody has tried a frozen disk at a gateway, a rejoin beside a dead link, a purge during a throttled move, or merges of a truncated table under a snapshot.
+- **Transactions.** One upsert of a dense feed was silent for 180 s on starved cores. `ROLLBACK TO` can leave a producer's number unused.
+- **Files.** An S3 profile's region and endpoint are not read. Several names of code pages are refused, and `--encoding` cannot overrule a `.cpg`. A loader may rename an administrator's table to a staging table's name.
+- **Not yet tried by an independent test:** the fixes of what the latest such tests found, the rebuilding of a lost zone, the changes to forced recovery and clones, and `as_of` by time.

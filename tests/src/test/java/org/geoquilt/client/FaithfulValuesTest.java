@@ -8,6 +8,8 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.geoquilt.KnownBug;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.TextEncodings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,5 +229,17 @@ class FaithfulValuesTest extends FileCases {
   void testDurationsKeepTheirUnits() throws Exception {
     assertThat(loaded(null, NO_HINTS, "s::text, ms::text, ns::text", resource("durations.parquet")))
         .containsExactly("00:01:30|-00:01:30.5|00:01:30", "||");
+  }
+
+  @Test
+  @KnownBug(name = "piped-null-row-is-skipped", failsWith = "[\"1\"]")
+  void testCsvOnStandardOutputKeepsARowOfNulls() throws Exception {
+    Path file = file("");
+    try (var connection = workspace.cluster().connect();
+        var out = Files.newOutputStream(file)) {
+      new Export("VALUES (1, 'a'), (NULL, NULL)", ExportFormat.CSV)
+          .to(connection, out, Workspace.SILENT);
+    }
+    assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("2");
   }
 }

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,5 +70,16 @@ class HiddenOrderTest extends RightsFixture {
         CREATE TABLE sites AS SELECT id, ST_Point(id % 49, id / 49) AS geom FROM generate_series(1, 2000) id;
         CREATE TABLE sample AS SELECT 2000 / (2000 - id) AS n FROM sites LIMIT 2""");
     assertThat(administrator.run("TABLE sample")).containsExactly("1", "1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"rounded | 12 | GROUP BY ST_X(geom)::int", "first | 5 | GROUP BY geom LIMIT 5"})
+  @KnownBug(name = "groups-can-follow-hidden-places", failsWith = "but was")
+  void testGroupsDoNotFollowHiddenPlaces(String name, int rows, String grouping)
+      throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(
+        name, rows, "CREATE TABLE $ AS SELECT min(id) AS id, 0 AS n FROM $_all " + grouping);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -227,6 +228,27 @@ class LockWaitsTest {
     ann.run("COMMIT");
     waiting.get();
     assertThat(rowsOf("large")).isEqualTo("1|5");
+  }
+
+  @Test
+  @KnownBug(name = "waiter-accepts-a-new-partner", failsWith = "expected: \"1|2\"")
+  void testChangedRowIsNotMatchedWithANewPartnerInASubquery() throws Exception {
+    ann.run("BEGIN; UPDATE t SET n = 2");
+    Future<?> waiting = startWaiting(bob, "DELETE FROM t WHERE n IN (SELECT n FROM plain)", 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo("1|2");
+  }
+
+  @Test
+  @KnownBug(name = "waiter-fails-after-a-change-of-type", failsWith = "0A000")
+  void testWaiterReturnsAColumnWhoseTypeHasChanged() throws Exception {
+    ann.run("BEGIN; ALTER TABLE t ALTER n TYPE bigint");
+    // Outside a block, the driver would hide the error by trying again.
+    bob.run("BEGIN");
+    Future<?> waiting = startWaiting(bob, INCREMENT + " RETURNING n", 1);
+    ann.run("COMMIT");
+    assertThat(stateOf(waiting)).isEqualTo("ok");
   }
 
   @Test
