@@ -410,3 +410,6 @@ The other existing tests were only added to. The other new programs in `faults/c
 
 Eight of the nine weaker ones were then restored as the table asks, and nobody has checked that yet. The removed checks of `LockWaitsTest`, `ResumedCursorTest`, `RandomSchedulesTest` and `SmallDifferencesTest` are tests that are expected to fail.
 `HiddenCountsTest` runs both sizes, `ShardMovesTest` has 1.05, and both cases are their originals again. The two rows of `IsolationLevelsTest` stay as they are.
+
+Two tests hung once tables had locks, because one thread drove both connections. Nobody has checked these changes either. The races of `LoneStatementsTest` now run under `ForgetfulKeeper`, with the same assertions.
+Where PostgreSQL's failing `INSERT` meets its `lock_timeout` in `RandomTransactionsTest`, ours gets the same timeout, and may give the same 55P03.

@@ -11,3 +11,5 @@
 **Test.** Four new rows of `HiddenOrderTest` failed without the fix.
 
 **Cost.** Such a query no longer streams.
+
+At first this put one sort on top of another, and the second ran at the gateway, which two tests of `ParallelWritesTest` caught. `SortPlacement` now leaves out a sort that a later one makes needless.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -50,9 +51,12 @@ class LoneStatementsTest {
 
   /** Returns the errors of the lone statement's commit. */
   private List<String> race(String lone, String other) throws IOException, SQLException {
-    ann.open("", lone).execute("").flush();
-    bob.run(other);
-    return ann.sync();
+    // With the table's lock, the other statement would wait, and the commit meet no conflict.
+    try (var _ = ForgetfulKeeper.takeOver(CLUSTER)) {
+      ann.open("", lone).execute("").flush();
+      bob.run(other);
+      return ann.sync();
+    }
   }
 
   @ParameterizedTest

@@ -219,8 +219,12 @@ class RandomTransactionsTest {
     private void failHalfway() throws IOException {
       String sql = "INSERT INTO a (id) SELECT 1 / (5000 - n) FROM generate_series(1, 5000) n";
       log.add(name + ": " + sql);
-      assertThat(theirs.run(sql)).startsWith(Driver.ERROR);
-      assertThat(ours.run(sql)).isIn(CONFLICT, Driver.ERROR + "22012");
+      String expected = theirs.run(sql);
+      assertThat(expected).startsWith(Driver.ERROR);
+      if (expected.equals(Driver.ERROR + "55P03")) {
+        assertThat(ours.run("SET LOCAL lock_timeout = 20")).doesNotStartWith(Driver.ERROR);
+      }
+      assertThat(ours.run(sql)).isIn(CONFLICT, Driver.ERROR + "22012", expected);
       goBack();
     }
 

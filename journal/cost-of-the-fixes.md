@@ -1,0 +1,17 @@
+# What the fixes cost
+
+Release 0.3 (7e613a31) and b66e18e1 ran by turns, three times each, on an otherwise idle AMD EPYC with 32 cores. Each run made a new cluster of six workers, with three threads and 3 GiB each.
+It loaded Atlas at scale 0.005 with seed 4177, and saved the join of all 20 million sightings with their parcels. It then ran the mix for 20 s after 15 s of warming, and Peak for 25 s with `--rate 50 --feed 200`.
+
+| | release 0.3 | with the fixes |
+|---|--:|--:|
+| the bulk load, in seconds | 33.8, 22.5, 22.3 | 21.7, 22.3, 22.1 |
+| saving the join, in seconds | 7.1, 6.0, 5.9 | 15.2, 15.7, 15.6 |
+| the workers' CPU for a query of the mix, in ms | 6.1, 5.7, 5.5 | 5.4, 5.5, 5.5 |
+| Peak: the p99 of a viewport, in ms | 74, 67, 60 | 54, 61, 56 |
+| of the other queries | 140, 149, 163 | 166, 213, 125 |
+| of the feed's loads | 898, 784, 595 | 799, 765, 699 |
+| of corrections | 907, 857, 633 | 753, 835, 790 |
+
+Saving a join takes 2.6 times as long, because [its rows are sorted](bugs/load-order-reveals-hidden-places.md). The new locks and snapshots cost this feed less than the runs differ. No request failed, and no checked answer or write was wrong.
+The first run of release 0.3 waited most for its host's processors. The mix's rate was not recorded, and the feed was not driven to its limit, so a lower ceiling at the gateways would not show here.
