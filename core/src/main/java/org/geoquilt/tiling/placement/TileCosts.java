@@ -2,8 +2,10 @@ package org.geoquilt.tiling.placement;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
@@ -43,10 +45,29 @@ public final class TileCosts {
         depths[tile] += Double.isFinite(covered) ? shape.count() * covered : 0;
       }
     }
+    giveSlicesTheMean(depths, tiles);
     double[] work = new double[depths.length];
 
     Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + PAIR_COST * depths[tile]));
     return forCopying(towards(layout, work));
+  }
+
+  /**
+   * Every shape over a hot coordinate touches all its slices, and so passes for a giant. Their
+   * depth is therefore not known, and must not count as none.
+   */
+  private static void giveSlicesTheMean(double[] depths, List<Tile> tiles) {
+    IntPredicate isSlice = tile -> tiles.get(tile).cell().level() > Grid.SPATIAL_LEVELS;
+    double pairs = 0;
+    double rows = 0;
+    for (int tile : IntStream.range(0, depths.length).filter(isSlice.negate()).toArray()) {
+      pairs += tiles.get(tile).rowWeight() * depths[tile];
+      rows += tiles.get(tile).rowWeight();
+    }
+    double mean = rows > 0 ? pairs / rows : 0;
+    IntStream.range(0, depths.length)
+        .filter(tile -> isSlice.test(tile) && depths[tile] == 0)
+        .forEach(tile -> depths[tile] = mean);
   }
 
   /** For a placement that copies rows, and so must mind the disks however few ask for them. */
