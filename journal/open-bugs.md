@@ -51,6 +51,7 @@ Each is marked `@KnownBug` in the suite.
 - A gateway that is silent for 10 s loses the transactions that have sent rows or created a table (`paused-gateway-fails-transactions`).
 - An append can get 40001 beside a restart of its sequence. A lone `INSERT` takes no table lock, so it can fail an open `ALTER TABLE`. A block that copies a whole table and then empties it gets 40001 beside a load.
 - A savepoint with 500 others on each side ends the connection. `label-rule-is-looser` and `open-load-is-listed-late` are unchanged.
+- The promise that 58000 names a tile has been narrowed to roles that may see tiles, because the name can tell where hidden rows lie.
 - A query that has queued for 80 s is refused (`queued-query-is-refused`). A cross join broadcasts the side with fewer rows, however wide (`broadcast-counts-rows-not-bytes`).
 - A policy of 0.3 beside a later overload is restored closed. A stopped cluster cannot move exactly two of three coordinators.
 - A column that the append of 0.3 erased from the catalog gives XX000. Loads that were aborted around a forced recovery keep their space.

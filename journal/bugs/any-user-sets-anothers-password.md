@@ -11,3 +11,5 @@
 **Test.** `RoleDefaultsTest`. Without the fix, `current_user` was boss, the login with the option succeeded, the lost role's password was committed, and a default of an unknown parameter ended the login.
 
 **Cost.** A login that names a role reads the users from the catalog once more.
+
+Ignoring a refused default also mends the login in `role-default-of-0.2-locks-everybody-out`, where release 0.2 had stored a `lock_timeout` of `5 seconds`. `ClosedRestoreTest` covers the backup of that case.

@@ -12,3 +12,5 @@ Materialising every query lost, since a large source of an upsert would no longe
 **Test.** `CompoundChangesTest.testReturningReadsTheRowsOfWithThatTheChangeRead` and `testInsertedAndUpdatedRowsGetOneValueOfWith`, whose seven cases failed without the fix.
 
 **Cost.** Such a query may have 16 MiB of rows (54000).
+
+The blocks `cte-is-drawn-again-in-returning`, `cte-is-drawn-again-in-do-update` and `cte-is-drawn-again-in-merge` of the case `changes.sql` showed it.

@@ -12,3 +12,5 @@ A later part of a statement that reads the current value after several draws is 
 **Test.** `CompoundChangesTest.testCopyGivesEachRowItsOwnCurrentValue` and `testCurrentValueOfAnotherRowIsRefused`, whose six cases failed without the fix.
 
 **Cost.** Only a `COPY` with such a default is slower.
+
+The blocks `copy-stores-the-currval-of-another-row` and `returning-gives-the-last-currval` of the case `changes.sql` showed it.

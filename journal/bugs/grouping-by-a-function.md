@@ -14,3 +14,5 @@
 
 **Then** an independent test of the fix found false NULLs under grouping sets, where there had been an error. A key in double brackets had other tokens, and `GROUPING` finds its key by the converted expression, which each mention got anew.
 The second had always been wrong for plain subqueries. Equal subqueries of a grouping now share one conversion. Calls that differ only in a qualifier are refused beside grouping sets, and other spellings of one key may still be taken for two. `testGroupingSetsShareAKey` failed in all three cases without this.
+
+The case `functions-and-views.sql` has a block of this name.

@@ -12,3 +12,5 @@ A body runs with the owner's rights, so its author must be able to read every ta
 **Test.** `QueryFunctionsTest.testRefreshRunsTodaysBodyOverTheViewsOwnTables` failed without the fix. `testAnothersBodyStoresNothingThatItsAuthorCannotRead` fails without the check of authors.
 
 **Cost.** That check is stricter than PostgreSQL's, and also covers the tables that only the view itself names.
+
+The case `functions-and-views.sql` has a block of this name.

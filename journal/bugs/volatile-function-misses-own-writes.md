@@ -23,3 +23,5 @@ An `UPDATE` or `DELETE` that has waited for a lock, and calls a volatile functio
 **Tests.** Without the fix, all 14 refusals of `VolatileReadsTest` failed, and so did `LockWaitsTest.testVolatileFunctionSeesWhatItsStatementWaitedFor`.
 
 **Cost.** A change of several rows is also refused if its function would have read none of those very rows.
+
+The case `functions-and-views.sql` has a block of this name.
