@@ -1,7 +1,6 @@
 package org.geoquilt.session.statement;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -11,7 +10,6 @@ import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
-import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
@@ -23,8 +21,6 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.security.Accounts;
-import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.activity.SignalFunctions;
@@ -36,19 +32,9 @@ import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.state.Transaction;
-import org.geoquilt.session.system.AuditView;
 import org.geoquilt.session.system.ConfigFunctions;
-import org.geoquilt.session.system.HistoryViews;
-import org.geoquilt.session.system.PgSettings;
-import org.geoquilt.session.system.PgStatActivity;
-import org.geoquilt.session.system.PlainLabelsView;
-import org.geoquilt.session.system.ProducersView;
-import org.geoquilt.session.system.SchemaDump;
 import org.geoquilt.session.system.SequenceFunctions;
 import org.geoquilt.session.system.SessionFunctions;
-import org.geoquilt.session.system.SystemCatalog;
-import org.geoquilt.session.system.SystemTables;
-import org.geoquilt.session.system.SystemView;
 import org.geoquilt.sql.planner.InlinedRefresh;
 import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
@@ -90,8 +76,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether a function of the session has been planned. */
   private boolean askedSession;
 
-  private SystemCatalog database;
-  private boolean hasLatestUsers;
+  private final StatementCatalog catalog;
 
   /** It is null unless the statement refreshes a materialised view. */
   private RefreshRights refresh;
@@ -139,6 +124,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             .filter(Statement.Change.class::isInstance)
             .map(SharedWithQueries::of);
     sequences.beginStatement();
+    catalog = new StatementCatalog(this, services, settings);
     queries =
         new StatementQueries(this, statement, services, settings, cancellation, signals, config);
     timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
@@ -203,7 +189,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return timeTravel;
   }
 
-  private Snapshot latestDefinitions() {
+  Snapshot latestDefinitions() {
     Snapshot definitions = transaction.definitions();
     temporaryTables.requireNotLost(definitions);
     return definitions;
@@ -300,26 +286,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     if (refresh != null) {
       refresh.checkCanRead(schema + "." + name);
     }
-    Optional<VirtualTable> table =
-        database().view(schema, name).filter(_ -> !AddedSystems.hides(name));
-    boolean isPrivileged = RefreshRights.PRIVILEGED.contains(schema + "." + name);
-    return schema.equals("system") || isPrivileged
-        ? table.map(found -> guarded(found, schema.equals("system"), isPrivileged))
-        : table;
-  }
-
-  private VirtualTable guarded(VirtualTable table, boolean needsReader, boolean isPrivileged) {
-    return new VirtualTable(
-        table.columns(),
-        () -> {
-          catchUpWithUsers();
-          if (isPrivileged && rights.authority().holds(Role.ADMINISTRATOR)) {
-            rights.require(transaction.access().holding(Role.ADMINISTRATOR));
-          } else if (needsReader) {
-            rights.require(transaction.access().holding(Role.READER));
-          }
-          return table.rows().get();
-        });
+    return catalog.virtualTable(schema, name);
   }
 
   @Override
@@ -343,9 +310,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
         .or(() -> AddedSystems.call(function, arguments, this))
         .or(
             () ->
-                new SequenceFunctions(this::database, names(), sequences.handle())
+                new SequenceFunctions(catalog::database, names(), sequences.handle())
                     .call(function, arguments))
-        .or(() -> database().call(function, arguments));
+        .or(() -> catalog.database().call(function, arguments));
   }
 
   @Override
@@ -379,58 +346,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return refresh != null ? rights.role() : transaction.access().role();
   }
 
-  /** The gateway's copy of the users may lag, and a query of system tables may pin nothing. */
-  private void catchUpWithUsers() {
-    if (!hasLatestUsers) {
-      transaction.access().refresh();
-      hasLatestUsers = true;
-    }
-  }
-
-  private RoleGraph latestRoles() {
-    catchUpWithUsers();
-    return transaction.access().roles();
-  }
-
-  private Authority catalogAuthority() {
-    catchUpWithUsers();
+  /** Returns the authority by which the catalogs decide what to hide. */
+  Authority catalogAuthority() {
     return refresh != null ? refresh.sharedAuthority() : rights.authority();
   }
 
-  private SystemCatalog database() {
-    if (database == null) {
-      List<SystemView> own =
-          new ArrayList<>(
-              new SystemTables(services, transaction.access(), this::catalogAuthority).views());
-      own.add(PgSettings.view(settings));
-      own.add(
-          new ProducersView(services.catalog().loadRecords().producers(), this::snapshot).view());
-      own.add(new PlainLabelsView(services.catalog().loadRecords()).view());
-      own.add(new AuditView(services.catalog().audit(), transaction.access()).view());
-      own.addAll(new HistoryViews(services.catalog(), this::latestDefinitions).views());
-      own.add(new PgStatActivity(services, transaction.access()).view());
-      own.addAll(
-          new SchemaDump(
-                  () -> past().map(PastSnapshot::definitionsForDump).orElseGet(this::snapshot),
-                  services.catalog().sequences(),
-                  this::visibleAccounts,
-                  this::mayWork)
-              .views());
-      database =
-          new SystemCatalog(
-              settings.database(),
-              this::catalogAuthority,
-              this::latestRoles,
-              this::snapshot,
-              services.catalog().sequences(),
-              names(),
-              own);
-    }
-    return database;
-  }
-
   /** A view that fails for this session's parameters, user or clock may well work for another. */
-  private boolean mayWork(Table view) {
+  boolean mayWork(Table view) {
     askedSession = false;
     try {
       Planner.requireWorking(view, this);
@@ -442,11 +364,6 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       return e.state() == SqlState.UNDEFINED_OBJECT
           || (askedSession && e.state() != SqlState.INSUFFICIENT_PRIVILEGE);
     }
-  }
-
-  private Optional<Accounts> visibleAccounts() {
-    return Optional.of(services.catalog().users().known())
-        .filter(_ -> transaction.access().holds(Role.ADMINISTRATOR));
   }
 
   public PlannedQuery plan(Statement.Plannable statement) {
