@@ -20,8 +20,8 @@ Where a spec lists no permutations, it drew up to 20. It skipped the setup state
 
 Twelve of the refused specs were also played with `REPEATABLE READ` in place of `SERIALIZABLE` on both systems. 130 of their 137 permutations are the same. In the other seven, the `COMMIT` of a failed block gives 40000, [on purpose](commit-of-a-failed-block.md).
 
-## The difference in rows that stays
+## The difference in rows
 
-Only the `MERGE` stores other rows without an error. It runs again whole, so its outcome is PostgreSQL's for the same statement sent a moment later. Giving 23505 instead would only fail loads that now succeed, so the manual states the difference.
+Only the `MERGE` stored other rows without an error. That [has been mended](bugs/waiting-merge-runs-again-whole.md).
 
 The specs found less than [the seeded schedules](table-locks.md) and the independent tests did. They showed none of the bugs of rechecks that those found.

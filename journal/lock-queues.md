@@ -65,4 +65,4 @@ The client now repeats such an update, and the verdict demands a stored deleter 
 - A new keeper does not know the order of the old queue.
 - A load that is sent again under its label waits for its first attempt, if that is still open and has the same keys.
 - What the calls to the keeper cost a feed has not been timed.
-- An upsert and a `MERGE` restart whole, so their source is read again.
+- An upsert restarts whole, so its source is read again.

@@ -84,6 +84,13 @@ public final class PlanBuilder {
         List.of(new WindowCall(call("row_number", Type.BIGINT))));
   }
 
+  /** Keeps any one of the rows that have the same value in a column. */
+  public static Plan onePerKey(Plan rows, int key) {
+    Plan numbered = numbered(rows, List.of(key), List.of());
+    return new Project(
+        filter(numbered, Expressions.call("=", lastColumn(numbered), bigint(1))), columns(rows));
+  }
+
   public static AggregateCall call(String function, Type type, Integer... arguments) {
     return new AggregateCall(function, List.of(arguments), false, -1, List.of(), type);
   }

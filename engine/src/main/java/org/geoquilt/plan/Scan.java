@@ -3,6 +3,7 @@ package org.geoquilt.plan;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
@@ -19,6 +20,13 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
   public static final String CONCEALED = "\0concealed";
 
   private static final Expr FALSE = new Expr.Constant(0L, Type.BOOLEAN);
+
+  /** Returns the scans of a logical plan. */
+  public static Stream<Scan> allIn(Plan plan) {
+    return plan instanceof Scan scan
+        ? Stream.of(scan)
+        : plan.inputs().stream().flatMap(Scan::allIn);
+  }
 
   /** Returns a term that means the same as the condition, and that no rewrite takes apart. */
   public static Expr sealed(Expr condition) {

@@ -11,6 +11,7 @@ import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,18 @@ class LockWaitsTest {
   private SqlClient ann;
   private SqlClient bob;
   private SqlClient eve;
+
+  @BeforeAll
+  static void createFunctions() throws SQLException {
+    try (SqlClient sql = new SqlClient(CLUSTER.connect(1))) {
+      sql.run(
+          """
+          CREATE TABLE plain (id int);
+          CREATE FUNCTION rows_in_plain() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM plain';
+          CREATE FUNCTION itself(x int) RETURNS int LANGUAGE sql AS 'SELECT x'
+          """);
+    }
+  }
 
   @BeforeEach
   void connect() throws SQLException {
@@ -166,6 +179,93 @@ class LockWaitsTest {
     assertThat(rowsOf("t")).isEqualTo(rows);
   }
 
+  /** PostgreSQL turns all but the last four of these subqueries into joins. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "DELETE FROM t WHERE EXISTS (SELECT FROM plain p WHERE p.n = t.n) # 1|2",
+        "DELETE FROM t WHERE EXISTS (SELECT DISTINCT p.id FROM plain p WHERE p.n = t.n LIMIT "
+            + "1) # 1|2",
+        "DELETE FROM t WHERE n = ANY (SELECT max(n) FROM plain GROUP BY id) # 1|2",
+        "DELETE FROM t WHERE n IN (VALUES (1), (2)) # 1|2",
+        "UPDATE t SET n = 0 FROM plain p WHERE p.id = t.id AND t.n IN (SELECT n FROM plain) #"
+            + " 1|2 2|0",
+        "UPDATE t SET n = (SELECT 10 * p.id FROM plain p WHERE p.n >= t.n ORDER BY p.n LIMIT "
+            + "1) WHERE n IN (SELECT n FROM plain) # 1|2 2|20",
+        "DELETE FROM t WHERE n IN (SELECT n FROM plain) AND random() < 2 # 1|2",
+        "DELETE FROM t WHERE n IN (SELECT n FROM plain) AND rows_in_plain() > 0 # 1|2",
+        "DELETE FROM t USING plain p WHERE p.n = t.n AND rows_in_plain() > 0 # 1|2",
+        "DELETE FROM t USING plain p WHERE p.id = t.id AND t.n IN (SELECT n FROM plain) # 1|2",
+        "DELETE FROM t USING plain p WHERE p.n = t.n AND NOT EXISTS (SELECT FROM plain q "
+            + "WHERE q.n = -t.n) # 1|2",
+        "DELETE FROM t WHERE n IN (SELECT n FROM plain) OR id = 0 # ''",
+        "DELETE FROM t WHERE itself(n) IN (SELECT n FROM plain) # ''",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM plain p WHERE p.n = itself(t.n)) # ''",
+        "DELETE FROM t WHERE EXISTS (SELECT FROM plain p JOIN plain q ON q.n = t.n WHERE p.id"
+            + " = q.id) # ''"
+      })
+  void testOnlySubqueriesThatAreJoinsKeepTheirPartners(String change, String rows)
+      throws Exception {
+    testChangedRowIsJoinedOnlyToItsFormerPartners(change, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "UPDATE t SET n = 10 * rows_in_plain() + (SELECT count(*) FROM plain) # 1|32 2|32",
+        "UPDATE t SET n = 10 * rows_in_plain() + p.n FROM plain p WHERE p.id = t.id # 1|31 "
+            + "2|32",
+        "UPDATE t SET n = (SELECT 10 * rows_in_plain() + p.n FROM plain p WHERE p.id = t.id) "
+            + "# 1|31 2|32",
+        "UPDATE t SET n = (SELECT rows_in_plain()) # 1|2 2|2",
+        "DELETE FROM t USING plain p WHERE p.id = t.id AND rows_in_plain() = 2 # 1|3 2|4",
+        "UPDATE t SET n = (SELECT count(*) FROM plain) WHERE random() < 2 # 1|2 2|2",
+        "UPDATE t SET n = p.n + floor(random()) FROM plain p WHERE p.id = t.id # 1|1 2|2"
+      })
+  void testOnlyAVolatileFunctionSeesTheHoldersOtherChanges(String change, String rows)
+      throws Exception {
+    ann.run(
+        "BEGIN; UPDATE t SET n = n + 2; UPDATE plain SET n = 7; INSERT INTO plain VALUES (3, 3)");
+    Future<?> waiting = startWaiting(bob, change, 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "UPDATE t SET n = n + 2; UPDATE plain SET n = 7; INSERT INTO plain VALUES (3, 3) # "
+            + "plain # '' # 1|31 2|42",
+        "INSERT INTO t VALUES (3, 3) # (VALUES (3, 0)) # '' # 23505",
+        "DELETE FROM t WHERE id = 1 # plain # '' # 1|-1 2|22",
+        "UPDATE t SET id = 5 WHERE id = 1 # plain # '' # 1|-1 2|22 5|1",
+        "DELETE FROM t WHERE id = 2; UPDATE t SET id = 2 # plain # '' # 23505",
+        "UPDATE t SET n = 5 WHERE id = 1 # plain # WHEN MATCHED AND t.n > p.n THEN DELETE # "
+            + "2|22",
+        "UPDATE t SET n = 5 # plain # WHEN MATCHED AND t.n = 1 THEN DO NOTHING # 1|5 2|52",
+        "DELETE FROM t WHERE id = 1 # plain # WHEN MATCHED AND true THEN DELETE WHEN NOT "
+            + "MATCHED AND true THEN INSERT VALUES (p.id, (SELECT count(*) FROM t o WHERE o.id >= "
+            + "p.id)) # 1|2"
+      })
+  void testMergeTestsAgainOnlyTheRowsThatItMatched(
+      String first, String source, String clauses, String outcome) throws Exception {
+    ann.run("BEGIN; " + first);
+    String merge =
+        """
+        MERGE INTO t USING %s p (id, n) ON p.id = t.id %s
+        WHEN MATCHED THEN UPDATE SET n = 10 * t.n + p.n
+        WHEN NOT MATCHED THEN INSERT VALUES (p.id, -p.n)
+        """;
+    Future<?> waiting = startWaiting(bob, merge.formatted(source, clauses), 1);
+    ann.run("COMMIT");
+    String state = stateOf(waiting);
+    assertThat(state.equals("ok") ? rowsOf("t") : state).isEqualTo(outcome);
+  }
+
   /** Such a subquery is computed for the distinct values that the outer rows have. */
   @ParameterizedTest
   @CsvSource(
@@ -231,7 +331,6 @@ class LockWaitsTest {
   }
 
   @Test
-  @KnownBug(name = "waiter-accepts-a-new-partner", failsWith = "expected: \"1|2\"")
   void testChangedRowIsNotMatchedWithANewPartnerInASubquery() throws Exception {
     ann.run("BEGIN; UPDATE t SET n = 2");
     Future<?> waiting = startWaiting(bob, "DELETE FROM t WHERE n IN (SELECT n FROM plain)", 1);

@@ -162,4 +162,8 @@ public record FunctionDefinition(
       tokens.expect("called", "on", "null", "input");
     }
   }
+
+  public boolean isVolatile() {
+    return volatility.equals("volatile");
+  }
 }

@@ -60,11 +60,7 @@ record DmlPlanner(QueryPlanner queries) {
     }
     Plan rows = queries.converted(algebra, selected, Expressions::assign);
     if (update.joined()) {
-      Plan numbered = PlanBuilder.numbered(rows, List.of(0), List.of());
-      rows =
-          PlanBuilder.filter(
-              numbered,
-              Expressions.call("=", PlanBuilder.lastColumn(numbered), PlanBuilder.bigint(1)));
+      rows = PlanBuilder.onePerKey(rows, 0);
     }
     List<Integer> positions = new ArrayList<>();
     for (Column column : table.columns()) {

@@ -15,6 +15,7 @@ import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.RecheckMarks;
 import org.geoquilt.sql.tree.CallSite;
 
 /**
@@ -74,7 +75,17 @@ final class FunctionCalls {
   }
 
   private QueryInliner inliner() {
-    return new QueryInliner(bindings.names(), bindings.access().rights());
+    return new QueryInliner(
+        bindings.names(), bindings.access().rights(), bindings.recheckMarks().isPresent());
+  }
+
+  /** Returns whether the name is that of a volatile function in SQL. */
+  boolean isVolatile(String name) {
+    return overloads(name).stream().anyMatch(each -> FunctionDefinition.of(each).isVolatile());
+  }
+
+  private List<UserFunction> overloads(String name) {
+    return CallSite.isBuiltIn(name) ? List.of() : bindings.names().functions(name);
   }
 
   /** Returns what $1, $2 and so on mean if this query is a function's body. */
@@ -94,8 +105,10 @@ final class FunctionCalls {
       }
       return Optional.of(Expressions.coerce(arguments.getFirst(), arguments.get(1).type()));
     }
-    List<UserFunction> overloads =
-        CallSite.isBuiltIn(name) ? List.of() : bindings.names().functions(name);
+    if (name.equals(RecheckMarks.VOLATILE_BODY) && arguments.isEmpty()) {
+      return Optional.of(Expr.TRUE);
+    }
+    List<UserFunction> overloads = overloads(name);
     if (overloads.isEmpty()) {
       return Optional.empty();
     }

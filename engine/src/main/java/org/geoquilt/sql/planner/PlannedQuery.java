@@ -1,6 +1,7 @@
 package org.geoquilt.sql.planner;
 
 import java.util.List;
+import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
@@ -8,9 +9,22 @@ import org.geoquilt.expression.ZeroBasedArrays;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.translator.RecheckMarks;
 
-/** A logical plan, and the names, types and origins of its columns. */
-public record PlannedQuery(Plan plan, List<Column> columns, List<ColumnOrigin> origins) {
+/**
+ * A logical plan, and the names, types and origins of its columns.
+ *
+ * @param recheckMarks present for an UPDATE or a DELETE
+ */
+public record PlannedQuery(
+    Plan plan,
+    List<Column> columns,
+    List<ColumnOrigin> origins,
+    Optional<RecheckMarks> recheckMarks) {
+  public PlannedQuery(Plan plan, List<Column> columns, List<ColumnOrigin> origins) {
+    this(plan, columns, origins, Optional.empty());
+  }
+
   public PlannedQuery(Plan plan, List<Column> columns) {
     this(plan, columns, ColumnOrigin.none(columns.size()));
   }

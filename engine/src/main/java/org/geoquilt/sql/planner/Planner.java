@@ -208,8 +208,10 @@ public final class Planner {
       }
       case Statement.Insert insert ->
           queries.bindings().storing(() -> new DmlPlanner(queries).insert(insert));
-      case Statement.Delete delete -> new DmlPlanner(queries).delete(delete);
-      case Statement.Update update -> new DmlPlanner(queries).update(update);
+      case Statement.Delete delete ->
+          queries.bindings().changing(() -> new DmlPlanner(queries).delete(delete));
+      case Statement.Update update ->
+          queries.bindings().changing(() -> new DmlPlanner(queries).update(update));
       case Statement.CreateTableAs create ->
           QueryPlanner.renamed(
               queries.bindings().storing(() -> queries.shown(create)), create.columns());

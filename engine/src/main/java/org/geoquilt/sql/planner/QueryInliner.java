@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.translator.RecheckMarks;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -28,8 +30,10 @@ import org.geoquilt.sql.tree.NodeFactory;
  * becomes a subquery. A constant argument is written into the body, where it folds and prunes tiles
  * as a literal would, and so is a column that no name of the body can capture. The others are bound
  * in a row that the body reads laterally.
+ *
+ * @param marksVolatile whether a volatile body gets the mark {@link RecheckMarks#VOLATILE_BODY}
  */
-record QueryInliner(NameResolver names, StatementRights rights) {
+record QueryInliner(NameResolver names, StatementRights rights, boolean marksVolatile) {
   /**
    * The function that converts a value, implicitly, to the type of the next, for the call that it
    * names last.
@@ -207,15 +211,20 @@ record QueryInliner(NameResolver names, StatementRights rights) {
       items.add(
           "CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), sql(result.type()), name));
     }
+    StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
+    if (definition.strict() && !values.isEmpty()) {
+      where.add("ROW(%s) IS NOT NULL".formatted(String.join(", ", values)));
+    }
+    if (marksVolatile && definition.isVolatile()) {
+      where.add(RecheckMarks.VOLATILE_BODY + "()");
+    }
     return "(SELECT %s FROM %s(%s) AS pg_body (%s)%s%s)"
         .formatted(
             String.join(", ", items),
             source,
             Token.written(body.with(values.stream().map(Lexer::tokens).toList())),
             String.join(", ", columns),
-            definition.strict() && !values.isEmpty()
-                ? " WHERE ROW(%s) IS NOT NULL".formatted(String.join(", ", values))
-                : "",
+            where,
             definition.returnsSet() ? "" : " LIMIT 1");
   }
 

@@ -32,6 +32,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.Placeholders;
+import org.geoquilt.sql.translator.RecheckMarks;
 import org.geoquilt.sql.translator.ViewQuery;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.ColumnNames;
@@ -72,6 +73,7 @@ final class StatementBindings implements Bindings {
   private StatementClock clock = new StatementClock();
   private TableAccess access;
   private final FunctionCalls functions = new FunctionCalls(this);
+  private Optional<RecheckMarks> recheckMarks = Optional.empty();
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
@@ -215,6 +217,22 @@ final class StatementBindings implements Bindings {
   @Override
   public boolean iterates() {
     return iterates;
+  }
+
+  /** Plans the query of an UPDATE or a DELETE, and marks what a wait for a lock must know of it. */
+  PlannedQuery changing(Supplier<PlannedQuery> planning) {
+    recheckMarks = Optional.of(new RecheckMarks(functions::isVolatile));
+    try {
+      PlannedQuery query = planning.get();
+      return new PlannedQuery(query.plan(), query.columns(), query.origins(), recheckMarks);
+    } finally {
+      recheckMarks = Optional.empty();
+    }
+  }
+
+  @Override
+  public Optional<RecheckMarks> recheckMarks() {
+    return recheckMarks;
   }
 
   /** Plans a query whose rows become those of a table. */

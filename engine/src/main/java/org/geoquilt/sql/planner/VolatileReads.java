@@ -68,7 +68,7 @@ public final class VolatileReads {
     List<Read> reads = new ArrayList<>();
     for (CallSite call : nodes.calls().values()) {
       FunctionBody.reachedBy(List.of(call), names).stream()
-          .filter(body -> isVolatile(body) && seesWrites(body))
+          .filter(body -> body.definition.isVolatile() && seesWrites(body))
           .findFirst()
           .ifPresent(body -> reads.add(new Read(body.function.name(), timing(call, text, nodes))));
     }
@@ -76,21 +76,17 @@ public final class VolatileReads {
   }
 
   /** Whether a query calls a volatile function that reads any table, and so sees later commits. */
-  public static boolean readsLatestRows(Statement.Query query, NameResolver names) {
+  private static boolean readsLatestRows(Statement.Query query, NameResolver names) {
     return mayCallFunction(query.tokens(), names)
         && FunctionBody.reachedBy(FunctionBody.parse(query.tokens()).calls().values(), names)
             .stream()
-            .anyMatch(body -> isVolatile(body) && !body.isExpression());
+            .anyMatch(body -> body.definition.isVolatile() && !body.isExpression());
   }
 
   /** Whether a query may have a call that helps to choose its rows. */
   public static boolean mayChooseRows(Statement.Query query, NameResolver names) {
     return query.tokens().stream().anyMatch(token -> token.is("select"))
         && readsLatestRows(query, names);
-  }
-
-  private static boolean isVolatile(FunctionBody body) {
-    return body.definition.volatility().equals("volatile");
   }
 
   /** It spares most statements a further parse. */

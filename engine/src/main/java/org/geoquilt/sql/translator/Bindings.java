@@ -84,6 +84,9 @@ public interface Bindings {
    */
   boolean takeAliasesAsText();
 
+  /** Is present for the query of an UPDATE or a DELETE, but not for its views and policies. */
+  Optional<RecheckMarks> recheckMarks();
+
   /** The types of the columns of USING, by number, filled in as their joins are translated. */
   Map<Integer, Type> usingTypes();
 

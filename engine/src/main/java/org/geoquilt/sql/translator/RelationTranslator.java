@@ -254,6 +254,7 @@ public record RelationTranslator(
                 ? JoinTranslator.filteringLeft(VolatileTerms.fromWhere(join, remaining), remaining)
                 : from,
             ordered);
+    bindings.recheckMarks().ifPresent(marks -> marks.noteWhere(terms, input.plan()));
     RowScope row = RowScope.over(input.plan(), captured);
     new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(remaining, "WHERE");
     return OrderedPlan.project(row.plan(), input.columns(), input.order());

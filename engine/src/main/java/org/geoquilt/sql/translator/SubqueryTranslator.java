@@ -1,6 +1,7 @@
 package org.geoquilt.sql.translator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.RelNode;
@@ -62,7 +63,14 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     for (RexNode term :
         terms.stream().filter(first.negate()).filter(OpaqueCalls::hasSubquery).toList()) {
       row.advance(filtered(term, false, clause));
+      if (expressions.relations().captured().isEmpty()) {
+        recheckMarks().ifPresent(marks -> marks.noteTerm(term, row.plan()));
+      }
     }
+  }
+
+  private Optional<RecheckMarks> recheckMarks() {
+    return expressions.relations().bindings().recheckMarks();
   }
 
   private Plan filtered(RexNode term, boolean negated, String clause) {
@@ -135,6 +143,9 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too few columns");
     }
     Plan inner = keepingEffects(PlanLimits.checked(rows.plan()), how.use(), query);
+    if (read.isEmpty()) {
+      recheckMarks().ifPresent(marks -> marks.noteUncorrelated(query, inner));
+    }
     SubqueryDecorrelator subquery =
         new SubqueryDecorrelator(
             PlanLimits.checked(row.plan()),

@@ -103,28 +103,43 @@ public final class ChangeExecution {
   }
 
   private long write(Statement.Change change, Optional<Returning> returning) {
-    if (change instanceof Statement.Update || change instanceof Statement.Delete) {
-      return writeAndRecheck(change, returning);
-    }
     WrittenItems written = new WrittenItems(table.id());
-    long count = load.recording(written, prepare(change, returning));
     if (change instanceof Statement.Insert) {
+      long count = load.recording(written, prepareWrite(plan(change), Optional.empty(), returning));
       locks.finishInsert(written, inBlock);
-    } else {
+      return count;
+    } else if (change instanceof Statement.Upsert upsert) {
+      long count = load.recording(written, prepareUpsert(upsert, returning));
       isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
+      return count;
     }
-    return count;
+    return writeAndRecheck(change, written, returning);
   }
 
-  /** Runs an UPDATE or a DELETE, and once more as a {@link RowRecheck} if its rows have changed. */
-  private long writeAndRecheck(Statement.Change change, Optional<Returning> returning) {
+  /**
+   * The writes of an UPDATE, a DELETE or a MERGE.
+   *
+   * @param required the ids of the rows that a MERGE must change, if a policy might forbid that
+   */
+  private record Actions(List<PlannedChange> writes, Optional<Plan> required) {
+    Optional<Actions> narrowedBy(RowRecheck recheck) {
+      List<PlannedChange> narrowed =
+          writes.stream().flatMap(write -> recheck.narrow(write).stream()).toList();
+      return narrowed.size() < writes.size()
+          ? Optional.empty()
+          : Optional.of(new Actions(narrowed, required.map(recheck::narrowIds)));
+    }
+  }
+
+  /** Runs a change, and once more as a {@link RowRecheck} if others have changed its rows. */
+  private long writeAndRecheck(
+      Statement.Change change, WrittenItems written, Optional<Returning> returning) {
     Transaction transaction = context.transaction();
-    RowRecheck recheck = new RowRecheck(plan(change), transaction.contents());
-    Supplier<Long> first =
-        prepareWrite(change, recheck.changes(), Optional.of(recheck.before()), returning);
+    Actions first = planActions(change);
+    Snapshot before = transaction.contents();
+    Supplier<Long> write = prepareActions(first, before, returning);
     Runnable undo = load.savepoint();
-    WrittenItems written = new WrittenItems(table.id());
-    long count = load.recording(written, first);
+    long count = load.recording(written, write);
     if (!(locks.finishChange(written, skipped) instanceof StatementLocks.Outdated outdated)) {
       return count;
     }
@@ -132,62 +147,38 @@ public final class ChangeExecution {
     if (outdated.candidates().isEmpty()) {
       return count;
     }
-    StatementLocks.Candidates candidates = outdated.candidates().get();
-    RowChanges narrowed = recheck.narrowedTo(candidates, change, context.names());
     undo.run();
     returning.ifPresent(Returning::clear);
     context.invalidShapes().reset();
+    RowRecheck recheck = new RowRecheck(change, table, outdated.candidates().get(), before);
+    Actions again = recheck.otherForm().map(this::planActions).orElse(first);
+    Optional<Actions> narrowed = again.narrowedBy(recheck);
     transaction.moveToLatestSnapshot();
-    Optional<Snapshot> snapshot = recheck.snapshotWith(transaction.contents());
-    long[] untouched = candidates.untouched();
-    if (snapshot.isPresent()
+    Optional<Snapshot> snapshot = recheck.snapshotFor(again.writes(), transaction.contents());
+    long[] untouched = recheck.candidates().untouched();
+    if (narrowed.isPresent()
+        && snapshot.isPresent()
         && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
-      written = new WrittenItems(table.id());
-      count = load.recording(written, prepareWrite(change, narrowed, snapshot, returning));
-      isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
+      WrittenItems rewritten = new WrittenItems(table.id());
+      count = load.recording(rewritten, prepareActions(narrowed.get(), snapshot.get(), returning));
+      isOutdated = locks.finishChange(rewritten, skipped) instanceof StatementLocks.Outdated;
     }
     return count;
   }
 
-  /**
-   * Plans a change and fixes the snapshot that it reads. The result makes the change, and returns
-   * the number of rows.
-   */
-  private Supplier<Long> prepare(Statement.Change change, Optional<Returning> returning) {
-    return switch (change) {
-      case Statement.Insert _, Statement.Delete _, Statement.Update _ ->
-          prepareWrite(change, plan(change), Optional.empty(), returning);
-      case Statement.Upsert upsert -> prepareUpsert(upsert, returning);
-      case Statement.Merge merge -> prepareMerge(merge);
-      case Statement.Returning _ -> throw new IllegalArgumentException("RETURNING is not nested");
-    };
-  }
-
-  /** Plans an INSERT, an UPDATE or a DELETE. */
-  private RowChanges plan(Statement.Change change) {
-    RowChanges.Kind kind = RowChanges.Kind.INSERT;
-    if (change instanceof Statement.Update) {
-      kind = RowChanges.Kind.UPDATE;
-      context.transaction().guards().checkCanUpdate(table);
-    } else if (change instanceof Statement.Delete) {
-      kind = RowChanges.Kind.DELETE;
-      context.transaction().guards().noteDeletionFrom(table);
-    }
-    return RowChanges.of(table, kind, context.plan(change).plan())
-        .assigning(change instanceof Statement.Update update ? update.columns() : List.of());
+  private PlannedChange plan(Statement.Change change) {
+    return PlannedChange.of(change, table, context);
   }
 
   private Supplier<Long> prepareWrite(
-      Statement.Change change,
-      RowChanges changes,
-      Optional<Snapshot> snapshot,
-      Optional<Returning> returning) {
-    WriteExecution execution = new WriteExecution(context, load, changes, snapshot, checkpoint);
+      PlannedChange planned, Optional<Snapshot> snapshot, Optional<Returning> returning) {
+    WriteExecution execution =
+        new WriteExecution(context, load, planned.changes(), snapshot, checkpoint);
     Supplier<Long> write =
         returning.isEmpty()
             ? execution::run
             : () -> execution.throughGateway((_, stored) -> returning.get().keep(stored));
-    return change instanceof Statement.Update update
+    return planned.statement() instanceof Statement.Update update
             && !DuplicateKeys.arePossibleByUpdate(table, update.columns())
         ? () -> load.keepingKeys(write)
         : write;
@@ -211,28 +202,45 @@ public final class ChangeExecution {
     };
   }
 
-  /** All the actions are prepared before the first runs, so that none sees another's changes. */
-  private Supplier<Long> prepareMerge(Statement.Merge merge) {
+  private Actions planActions(Statement.Change change) {
+    if (!(change instanceof Statement.Merge merge)) {
+      return new Actions(List.of(plan(change)), Optional.empty());
+    }
     context.transaction().guards().checkCanUpdate(table);
     PlannedQuery _ = context.plan(merge);
-    List<Supplier<Long>> actions =
-        merge.actions().stream().map(action -> prepare(action, Optional.empty())).toList();
+    List<PlannedChange> writes = merge.actions().stream().map(this::plan).toList();
     if (merge.actions().stream().allMatch(Statement.Insert.class::isInstance)) {
-      return () -> actions.stream().mapToLong(Supplier::get).sum();
+      return new Actions(writes, Optional.empty());
     }
     Plan matched = context.plan(merge.changedRowIds()).plan();
     requireDistinct(matched);
+    return new Actions(
+        writes, Optional.of(matched).filter(_ -> context.rights().isSubjectToPolicies(table)));
+  }
+
+  /**
+   * Prepares all the actions before the first runs, so that none sees another's changes. The result
+   * makes the changes, and returns the number of rows.
+   */
+  private Supplier<Long> prepareActions(
+      Actions planned, Snapshot snapshot, Optional<Returning> returning) {
+    List<Supplier<Long>> actions =
+        planned.writes().stream()
+            .map(write -> prepareWrite(write, Optional.of(snapshot), returning))
+            .toList();
     long leastChanged =
-        context.rights().isSubjectToPolicies(table)
-            ? DmlStatements.drain(context.run(matched), checkpoint, _ -> {})
-            : 0;
+        planned
+            .required()
+            .map(ids -> DmlStatements.run(context, ids, Optional.of(snapshot)))
+            .map(ids -> DmlStatements.drain(ids, checkpoint, _ -> {}))
+            .orElse(0L);
     return () -> {
       long all = 0;
       long inserted = 0;
       for (int at = 0; at < actions.size(); at++) {
         long rows = actions.get(at).get();
         all += rows;
-        inserted += merge.actions().get(at) instanceof Statement.Insert ? rows : 0;
+        inserted += planned.writes().get(at).changes().removes() ? 0 : rows;
       }
       if (all - inserted < leastChanged) {
         throw NewRowPolicies.forbiddenTarget(table);

@@ -4,14 +4,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
@@ -25,20 +19,17 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
-import org.geoquilt.plan.Union;
-import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
+import org.geoquilt.sql.translator.RecheckMarks;
 
 /**
  * Rewrites one plan for a {@link RowRecheck}. The scan of the target gives the latest versions of
  * the candidates, and all other scans read the earlier snapshot. A candidate is joined only to
  * partners that it had before, so the terms of a join must hold for both of its versions. That
- * applies only to FROM and USING. Subqueries and policies are tested anew.
+ * applies to FROM, USING and the subqueries that {@link RecheckMarks} names. Other subqueries and
+ * policies are tested anew.
  */
 final class RecheckPlanner {
-  /** Marks the id of a table as it was before. No id of a storage has this bit. */
-  static final long BEFORE = 1L << 60;
-
   /** The origin of a column of another table in FROM or USING. */
   private static final int PARTNER = -1;
 
@@ -64,34 +55,59 @@ final class RecheckPlanner {
     }
   }
 
-  private final StatementLocks.Candidates candidates;
-  private final Snapshot before;
+  private final RowVersions versions;
+  private final Optional<RecheckMarks> marks;
+
+  /** Tells the terms that are tested only for the latest version, whatever they compare. */
+  private final Predicate<Expr> isTestedAnew;
 
   /** The scan whose rows the statement changes. It is null until it is found. */
   private Scan target;
 
-  /** Whether the next semi-join on the way down stands for the USING of a DELETE. */
-  private boolean expectsUsing;
-
-  RecheckPlanner(StatementLocks.Candidates candidates, Snapshot before) {
-    this.candidates = candidates;
-    this.before = before;
+  RecheckPlanner(RowVersions versions, Optional<RecheckMarks> marks, Predicate<Expr> isTestedAnew) {
+    this.versions = versions;
+    this.marks = marks;
+    this.isTestedAnew = isTestedAnew;
   }
 
   /** Where the target's scan cannot be told from the others, all of them read the latest rows. */
-  Plan plan(Plan changes, int id, boolean hasUsing) {
-    expectsUsing = hasUsing;
-    return narrow(changes, id).map(Narrowed::plan).orElseGet(() -> onlyCandidates(changes, id));
+  Plan plan(Plan changes, int id) {
+    return narrow(changes, id)
+        .map(Narrowed::plan)
+        .orElseGet(() -> versions.onlyTested(changes, id));
   }
 
-  /** Keeps a plan over the latest rows to the candidates, and to the others that it had seen. */
-  Plan withoutLaterRows(Plan changes, int id, Table table) {
-    Plan seen =
-        earlier(
-            new Scan(
-                table.id(), table.name(), List.of(Scan.ROW_ID), List.of(Type.BIGINT), Expr.TRUE));
-    return equiJoin(
-        JoinKind.SEMI, changes, id, new Union(List.of(seen, ids(List.of(candidates.latest())))), 0);
+  /**
+   * Rewrites the INSERT of a MERGE, whose topmost anti-join drops the source's rows that have a
+   * match. It returns nothing if that join does not show the target's ids.
+   */
+  Optional<Plan> planUnmatched(Plan rows) {
+    int id = versions.table().columns().size();
+    return Stream.iterate(rows, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
+        .filter(step -> step instanceof Join join && join.kind() == JoinKind.ANTI)
+        .map(join -> join.inputs().getLast())
+        .findFirst()
+        .filter(stored -> id < PlanBuilder.width(stored))
+        .flatMap(stored -> narrow(stored, id).map(latest -> unmatched(rows, stored, latest, id)));
+  }
+
+  /** A row of the source is still matched by a row that is no candidate, or that has kept it. */
+  @SuppressWarnings("ReferenceEquality")
+  private Plan unmatched(Plan plan, Plan stored, Narrowed latest, int id) {
+    if (!(plan instanceof Join join && join.right() == stored)) {
+      return plan instanceof Scan
+          ? versions.earlier(plan)
+          : plan.mapInputs(input -> unmatched(input, stored, latest, id));
+    }
+    Plan others = versions.withoutCandidates(versions.earlier(stored), id);
+    List<Integer> origins =
+        PlanBuilder.concat(Collections.nCopies(PlanBuilder.width(join), PARTNER), latest.origins());
+    List<Expr> former = formerTerms(join.condition(), origins, origins.size(), at -> at);
+    return new Join(
+        JoinKind.ANTI,
+        new Join(JoinKind.ANTI, versions.earlier(join.left()), others, join.condition()),
+        versions.withFormerVersions(latest.plan(), id, target),
+        Expr.and(PlanBuilder.concat(join.condition().conjuncts(), former)));
   }
 
   /**
@@ -104,7 +120,7 @@ final class RecheckPlanner {
         target = scan;
         yield Optional.of(
             new Narrowed(
-                onlyCandidates(scan, id), PlanBuilder.positions(0, PlanBuilder.width(scan))));
+                versions.onlyTested(scan, id), PlanBuilder.positions(0, PlanBuilder.width(scan))));
       }
       case Project(Plan input, List<Expr> values) when values.get(id) instanceof Expr.Input below ->
           narrow(input, below.index())
@@ -134,15 +150,11 @@ final class RecheckPlanner {
                               join.tieBreaks(),
                               join.count()),
                           COMPUTED));
-      case Join join when join.kind() == JoinKind.SEMI && expectsUsing -> {
-        expectsUsing = false;
-        yield narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id, true));
-      }
       case Aggregate groups when columnsOf(groups).get(id) != COMPUTED ->
           narrow(groups.input(), columnsOf(groups).get(id))
               .map(rows -> rows.under(over(plan, rows), columnsOf(groups).stream()));
       case Join join when id < PlanBuilder.width(join.left()) ->
-          narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id, false));
+          narrow(join.left(), id).map(rows -> joinAsLeft(join, rows, id));
       case Join join ->
           narrow(join.right(), id - PlanBuilder.width(join.left()))
               .map(rows -> joinAsRight(join, rows, id));
@@ -171,13 +183,18 @@ final class RecheckPlanner {
         .toList();
   }
 
-  private Narrowed joinAsLeft(Join join, Narrowed left, int id, boolean isUsing) {
-    Join joined = new Join(join.kind(), left.plan(), asBefore(join.right()), join.condition());
+  private Narrowed joinAsLeft(Join join, Narrowed left, int id) {
     // A dependent join computes its right side anew, from the values of the target's rows.
-    if (readsTarget(join.right()) || !(isUsing || join.kind() == JoinKind.INNER)) {
+    boolean hasPartners =
+        !readsTarget(join.right())
+            && (join.kind() == JoinKind.INNER
+                || marks.filter(known -> known.keepsPartners(join)).isPresent());
+    Plan right = hasPartners ? versions.earlier(join.right()) : asBefore(join.right());
+    Join joined = new Join(join.kind(), left.plan(), right, join.condition());
+    if (!hasPartners) {
       return left.extendedTo(joined, COMPUTED);
     }
-    return isUsing
+    return join.kind() == JoinKind.SEMI
         ? new Narrowed(semiJoinKeepingPartners(joined, left, id), left.origins())
         : keepingPartners(left.extendedTo(joined, PARTNER), id, join.condition());
   }
@@ -199,15 +216,15 @@ final class RecheckPlanner {
         ? pairs
         : new Narrowed(
             new Project(
-                PlanBuilder.filter(withFormerVersions(pairs.plan(), id), terms),
+                PlanBuilder.filter(versions.withFormerVersions(pairs.plan(), id, target), terms),
                 PlanBuilder.columns(pairs.plan())),
             pairs.origins());
   }
 
   private Plan semiJoinKeepingPartners(Join join, Narrowed left, int id) {
     int width = left.origins().size();
-    Plan versions = withFormerVersions(left.plan(), id);
-    IntUnaryOperator moved = at -> at < width ? at : at - width + PlanBuilder.width(versions);
+    Plan paired = versions.withFormerVersions(left.plan(), id, target);
+    IntUnaryOperator moved = at -> at < width ? at : at - width + PlanBuilder.width(paired);
     List<Integer> origins =
         PlanBuilder.concat(
             left.origins(), Collections.nCopies(PlanBuilder.width(join.right()), PARTNER));
@@ -217,7 +234,7 @@ final class RecheckPlanner {
     }
     Expr both = Expr.and(PlanBuilder.concat(join.condition().renumber(moved).conjuncts(), terms));
     return new Project(
-        new Join(JoinKind.SEMI, versions, join.right(), both), PlanBuilder.columns(join));
+        new Join(JoinKind.SEMI, paired, join.right(), both), PlanBuilder.columns(join));
   }
 
   /**
@@ -226,9 +243,10 @@ final class RecheckPlanner {
    * @param first the position of that version's first column
    * @param moved gives the new position of a partner's column
    */
-  private static List<Expr> formerTerms(
+  private List<Expr> formerTerms(
       Expr condition, List<Integer> origins, int first, IntUnaryOperator moved) {
     return condition.conjuncts().stream()
+        .filter(isTestedAnew.negate())
         .filter(term -> isJoining(term.inputs().stream().mapToObj(origins::get).toList()))
         .map(
             term ->
@@ -243,36 +261,6 @@ final class RecheckPlanner {
         && Collections.max(origins) >= 0;
   }
 
-  /** Appends to each row the target's columns as the statement found them, and then two ids. */
-  private Plan withFormerVersions(Plan rows, int id) {
-    Plan former =
-        equiJoin(
-            JoinKind.INNER,
-            earlier(target),
-            target.columns().indexOf(Scan.ROW_ID),
-            ids(List.of(candidates.found(), candidates.latest())),
-            0);
-    return equiJoin(JoinKind.INNER, rows, id, former, PlanBuilder.width(former) - 1);
-  }
-
-  /** Keeps a plan to the candidates, and leaves its scans as they are. */
-  Plan onlyCandidates(Plan rows, int id) {
-    return equiJoin(JoinKind.SEMI, rows, id, ids(List.of(candidates.latest())), 0);
-  }
-
-  private static Plan ids(List<long[]> columns) {
-    return new Values(
-        Collections.nCopies(columns.size(), Type.BIGINT),
-        new Batch(
-            columns.getFirst().length, columns.stream().<Vector>map(LongVector::new).toList()));
-  }
-
-  private static Plan equiJoin(JoinKind kind, Plan left, int leftKey, Plan right, int rightKey) {
-    Expr other = PlanBuilder.columns(right.types(), PlanBuilder.width(left)).get(rightKey);
-    return new Join(
-        kind, left, right, Expressions.call("=", PlanBuilder.columns(left).get(leftKey), other));
-  }
-
   /** Another mention of the same table has an equal scan, but not the same object. */
   @SuppressWarnings("ReferenceEquality")
   private boolean readsTarget(Plan plan) {
@@ -283,14 +271,11 @@ final class RecheckPlanner {
     if (!(plan instanceof Scan scan)) {
       return plan.mapInputs(this::asBefore);
     }
-    return readsTarget(scan)
-        ? onlyCandidates(scan, scan.columns().indexOf(Scan.ROW_ID))
-        : earlier(scan);
-  }
-
-  private Scan earlier(Scan scan) {
-    return before.table(scan.table()).isEmpty()
+    if (readsTarget(scan)) {
+      return versions.onlyTested(scan, scan.columns().indexOf(Scan.ROW_ID));
+    }
+    return marks.filter(known -> known.readsLatestRows(scan)).isPresent()
         ? scan
-        : new Scan(scan.table() | BEFORE, scan.name(), scan.columns(), scan.types(), scan.filter());
+        : versions.earlier(scan);
   }
 }
