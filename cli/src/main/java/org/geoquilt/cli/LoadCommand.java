@@ -191,10 +191,11 @@ final class LoadCommand implements Callable<Integer> {
     FileRowSource source =
         new GatewayFailover(
                 number -> server.open(number, APPLICATION), new LoadProgress(System.err::println))
-            .attempt(0, connection -> source(load, report, created, connection));
+            .attempt(0, connection -> source(load, created, connection));
     FileLoad.Outcome outcome = runInBulk(group, source, server);
     if (outcome instanceof FileLoad.Loaded) {
       report.created(created);
+      report.altered(source.alterations());
     }
     int code = report.of(outcome);
     if (outcome instanceof FileLoad.Loaded) {
@@ -204,17 +205,12 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   /** The list is given the columns of a table that the load will create. */
-  private FileRowSource source(
-      FileLoad load, LoadReport report, List<String> created, Connection connection)
+  private FileRowSource source(FileLoad load, List<String> created, Connection connection)
       throws SQLException {
     try (RowBar progress = new RowBar()) {
       if (share.machines == 1) {
         created.clear();
         created.addAll(load.createTable(connection, progress));
-        // Here a change is committed before the rows, so it is made only on request.
-        if (reading.addColumns) {
-          report.altered(load.alterTable(connection, progress));
-        }
       }
       return load.source(connection, writers, share.machines);
     }

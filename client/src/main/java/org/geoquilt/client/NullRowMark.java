@@ -45,13 +45,24 @@ public final class NullRowMark {
     }
   }
 
-  private static String marked(String start) {
-    Matcher name = UNMARKED.matcher(start);
+  /** Whether a text that starts with a header has names that can carry the mark. */
+  public static boolean fits(String start) {
     // After a quoted #, the mark would look like the work of a writer that quotes everything.
-    if (!name.lookingAt() || start.startsWith("\"#")) {
-      throw new IllegalArgumentException(
-          "a row is wholly NULL, which CSV can keep only if the first two columns have plain names; rename them with AS");
+    return UNMARKED.matcher(start).region(0, Math.min(start.length(), HEADER_BYTES - 2)).lookingAt()
+        && !start.startsWith("\"#");
+  }
+
+  /** Returns the text with the mark in its header. It throws unless the mark {@link #fits}. */
+  public static String marked(String start) {
+    Matcher name = UNMARKED.matcher(start);
+    if (!fits(start) || !name.lookingAt()) {
+      throw unfitNames();
     }
     return new StringBuilder(start).insert(name.end(1), '"').insert(name.start(1), '"').toString();
+  }
+
+  public static IllegalArgumentException unfitNames() {
+    return new IllegalArgumentException(
+        "a row is wholly NULL, which CSV can keep only if the first two columns have plain names; rename them with AS");
   }
 }

@@ -2,6 +2,15 @@ package org.geoquilt.client;
 
 /** Counts rows for a person who waits. */
 public interface RowCounter {
+  RowCounter SILENT =
+      new RowCounter() {
+        @Override
+        public void begin(String task, long rows) {}
+
+        @Override
+        public void row() {}
+      };
+
   long UNKNOWN_TOTAL = -1;
 
   /** Ends the task before it, if any. */

@@ -166,12 +166,27 @@ public final class CrsIdentifier {
             Definition.parse(LISTED.get().get(srid)).terms.values().toArray(double[][]::new));
     return Arrays.stream(parameters)
         .map(Math::abs)
-        .filter(value -> value != 0 && value != 1)
+        .filter(value -> value > 0 && value != 1)
         .anyMatch(
             value ->
                 Arrays.stream(listed)
                     .noneMatch(
                         each -> Math.abs(Math.abs(each) - value) <= TOLERANCE_BESIDE_CODE * value));
+  }
+
+  /**
+   * Whether the system of an SRID has another unit on its axes, or another equatorial radius. NaN
+   * fits any.
+   */
+  public static boolean hasOtherMeasures(int srid, double unit, double radius) {
+    String text = LISTED.get().getOrDefault(srid, "");
+    if (!text.startsWith("PROJCS[") && !text.startsWith("GEOGCS[")) {
+      return false;
+    }
+    Map<String, double[]> terms = Definition.parse(text).terms;
+    return Math.abs(unit / terms.getOrDefault("UNIT1", terms.get("UNIT0"))[0] - 1)
+            > TOLERANCE_BESIDE_CODE
+        || Math.abs(radius / terms.get("SPHEROID")[0] - 1) > TOLERANCE_BESIDE_CODE;
   }
 
   /** Returns the SRID itself, unless it is that of a system together with a vertical datum. */

@@ -2,7 +2,9 @@ package org.geoquilt.crs;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -11,10 +13,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.geoquilt.crs.operation.Ellipsoid;
 import org.geoquilt.crs.operation.ProjParameters;
 import org.geoquilt.crs.operation.TableFiles;
@@ -31,6 +35,7 @@ public final class CrsTables {
       Pattern.compile("datum=(WGS84|NAD83)|nadgrids=@null|towgs84=0(,0)+ ");
 
   private static final Pattern SHIFTED = Pattern.compile("\\+(datum|towgs84|nadgrids)=");
+  private static final Set<String> IDLE_PARAMETERS = Set.of("+no_defs", "+wktext", "+type=crs");
   private static final String END = " +no_defs";
   private static final Pattern TITLE = Pattern.compile(" \\+title=[A-Z]+:(\\d{1,9})$");
 
@@ -81,6 +86,30 @@ public final class CrsTables {
         .findFirst()
         .map(title -> Integer.valueOf(title.group(1)))
         .filter(srid -> isBuiltIn(srid) && listedText(system(srid)).equals(text));
+  }
+
+  /**
+   * Returns the SRID whose PROJ string has the same parameters. Only a string that names its datum,
+   * needs no shift to WGS 84, or is listed with its title can be identified.
+   */
+  public static OptionalInt sridOfProjString(String text) {
+    Set<String> given = parametersOf(text);
+    return IntStream.concat(
+            sridListedAs(text).stream().mapToInt(srid -> srid),
+            SYSTEMS.get().keySet().stream()
+                .mapToInt(srid -> srid)
+                .sorted()
+                .filter(_ -> text.contains("+datum=") || UNSHIFTED.matcher(text + " ").find())
+                .filter(srid -> parametersOf(system(srid).get(2)).equals(given)))
+        .findFirst();
+  }
+
+  private static Set<String> parametersOf(String projString) {
+    return Splitter.on(' ')
+        .omitEmptyStrings()
+        .splitToStream(projString)
+        .filter(word -> !IDLE_PARAMETERS.contains(word))
+        .collect(toSet());
   }
 
   /**

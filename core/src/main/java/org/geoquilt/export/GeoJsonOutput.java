@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Type;
@@ -22,13 +23,19 @@ import org.locationtech.jts.geom.Geometry;
 
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */
 public final class GeoJsonOutput implements RowWriter {
-  private final GeometryConversions functions = new GeometryConversions();
+  private final GeometryConversions functions;
   private final List<Column> columns;
   private final List<String> names;
   private final int spatial;
   private final JsonGenerator json;
 
   public GeoJsonOutput(List<Column> columns, OutputStream out) throws IOException {
+    this(columns, AddedDefinitions.NONE, out);
+  }
+
+  public GeoJsonOutput(List<Column> columns, AddedDefinitions added, OutputStream out)
+      throws IOException {
+    functions = new GeometryConversions(added);
     this.columns = columns;
     spatial = Column.tiledAmong(columns);
     names = distinctNames(columns, spatial);

@@ -4,12 +4,14 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.ir.Expr;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -19,10 +21,22 @@ public final class GeometryConversions {
   /** More decimals than any ordinate needs to be read back exactly. */
   public static final int ALL_DECIMALS = 330;
 
-  private final Evaluator transform = compile("st_transform", Type.GEOMETRY, Type.INTEGER);
+  private final Evaluator transform =
+      compile(TransformFunctions.WITH_ADDED_SYSTEMS, Type.GEOMETRY, Type.TEXT_ARRAY, Type.INTEGER);
   private final Evaluator makeValid = compile("st_makevalid", Type.GEOMETRY);
   private final Evaluator fromGeoJson = compile("st_geomfromgeojson", Type.TEXT);
   private final Evaluator asGeoJson = compile("st_asgeojson", Type.GEOMETRY, Type.INTEGER);
+
+  private final Vector addedSystems;
+
+  /** Knows only the built-in reference systems. */
+  public GeometryConversions() {
+    this(AddedDefinitions.NONE);
+  }
+
+  public GeometryConversions(AddedDefinitions added) {
+    addedSystems = Vector.of(Type.TEXT_ARRAY, (Object) added.pairs());
+  }
 
   /** From or to SRID 0, which is no system at all, the coordinates stay as they are. */
   public Geometry transform(Geometry shape, int srid) {
@@ -30,7 +44,11 @@ public final class GeometryConversions {
       return Geometries.withSrid(shape, srid);
     }
     return (Geometry)
-        call(transform, Vector.of(Type.GEOMETRY, shape), Vector.of(Type.INTEGER, (long) srid));
+        call(
+            transform,
+            Vector.of(Type.GEOMETRY, shape),
+            addedSystems,
+            Vector.of(Type.INTEGER, (long) srid));
   }
 
   /** Unlike {@code ST_MakeValid}, it keeps M, which a second repair carries in the place of Z. */

@@ -348,4 +348,86 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, "epsg,geodeticDatum,lon,lat\n4979,WGS84,139.7,35.6\n", PLACE))
         .containsExactly(UNSHIFTED);
   }
+
+  @Test
+  void testProjStringInAColumnIsObeyed() throws Exception {
+    String rows = "x,y,crs\n500000,0,+proj=utm +zone=33 +units=m +datum=WGS84 +type=crs\n";
+    assertThat(loaded(null, rows, PLACE)).containsExactly("POINT(15 0)");
+    assertThat(loaded(null, "lon,lat,crs\n-122,38,+proj=longlat +datum=NAD27\n", PLACE))
+        .containsExactly("POINT(-122.001 38)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "+proj=longlat +ellps=bessel +towgs84=-100,500,680",
+        "GEOGCS[\"Own\",DATUM[\"Own\",SPHEROID[\"Own\",6377000,299]]]",
+        "{\"type\": \"GeographicCRS\", \"name\": \"Own\"}"
+      })
+  void testUnknownDefinitionInAColumnIsRefused(String system) throws Exception {
+    String rows = "lon,lat,crs\n139.7,35.6,\"" + system.replace("\"", "\"\"") + "\"\n";
+    assertRefused(null, rows, "line 2", "--from-srid");
+  }
+
+  @Test
+  void testUnknownCodeBesideDegreesIsRefused() throws Exception {
+    assertRefused(null, "lon,lat,srid\n139.7,35.6,900999\n", "900999", "--from-srid");
+  }
+
+  @Test
+  void testEditedUnitOfProjJsonIsRefused() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "edited-unit.parquet").toURI());
+    assertRefused(null, workspace.request("t", file), "differs from", "--from-srid");
+  }
+
+  @Test
+  void testWgs84NeedsNoCodeInProjJson() throws Exception {
+    Path file = Path.of(Resources.getResource(getClass(), "unnumbered-wgs84.parquet").toURI());
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly("POINT(15 45)");
+  }
+
+  @Test
+  void testEmptyFootprintSystemLeavesTheDatum() throws Exception {
+    String rows = "geodeticDatum,footprintSRS,footprintWKT\nTokyo,,POINT(139.7 35.6)\n";
+    assertThat(loaded(null, rows, PLACE)).containsExactly(SHIFTED);
+    Path own = workspace.export("SELECT geom, geodeticdatum, footprintsrs FROM t", "a.csv");
+    assertThat(loaded(null, NO_HINTS, PLACE, own)).containsExactly(SHIFTED);
+  }
+
+  @Test
+  void testEasternLongitudeBesideAProjectedCodeIsRefused() throws Exception {
+    assertRefused(null, "epsg,wkt\n32604,POINT(200 21)\n", "may be degrees", "--from-srid");
+  }
+
+  private void addSystem() throws Exception {
+    analyst.run(
+        """
+        DELETE FROM spatial_ref_sys WHERE srid = 900915;
+        INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900915, '+proj=laea +lat_0=40 +lon_0=12 +datum=WGS84')""");
+  }
+
+  @Test
+  void testLoadReprojectsFromAndToAnAddedSystem() throws Exception {
+    addSystem();
+    assertThat(loaded(null, from(900915), PLACE, file("x,y\n0,0\n")))
+        .containsExactly("POINT(12 40)");
+    assertThat(loaded(null, "wkt\nSRID=900915;POINT(0 0)\n", PLACE))
+        .containsExactly("POINT(12 40)");
+    assertThat(
+            loaded(
+                "geom geometry(Point, 900915)",
+                "lon,lat\n12,40\n",
+                "ST_DWithin(geom, ST_Point(0, 0, 900915), 0.001)"))
+        .containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.parquet", "a.geojson"})
+  void testRecursiveQueryExportsAnAddedSystem(String name) throws Exception {
+    addSystem();
+    String query =
+        "WITH RECURSIVE s(n) AS (SELECT 0 UNION SELECT n FROM s) SELECT ST_Point(n, n, 900915) FROM s";
+    assertThat(loaded(null, NO_HINTS, PLACE, workspace.export(query, name)))
+        .containsExactly("POINT(12 40)");
+  }
 }

@@ -7,10 +7,13 @@ import com.google.common.io.Resources;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.geoquilt.KnownBug;
+import java.util.List;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
+import org.geoquilt.client.read.DecimalMark;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.TextEncodings;
+import org.geoquilt.client.read.ValueOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -186,7 +189,6 @@ class FaithfulValuesTest extends FileCases {
   }
 
   @Test
-  @KnownBug(name = "lone-column-is-cut-at-its-comma", failsWith = "Expecting code to raise")
   void testLoneColumnWithoutATabIsNotCutAtItsDecimalCommas() throws Exception {
     assertRefused(null, "Area, ha\n12,5\n3,25\n", "sep=");
   }
@@ -232,7 +234,6 @@ class FaithfulValuesTest extends FileCases {
   }
 
   @Test
-  @KnownBug(name = "piped-null-row-is-skipped", failsWith = "[\"1\"]")
   void testCsvOnStandardOutputKeepsARowOfNulls() throws Exception {
     Path file = file("");
     try (var connection = workspace.cluster().connect();
@@ -241,5 +242,44 @@ class FaithfulValuesTest extends FileCases {
           .to(connection, out, Workspace.SILENT);
     }
     assertThat(loaded(null, NO_HINTS, "count(*)", file)).containsExactly("2");
+  }
+
+  @Test
+  void testLongStreamKeepsALateRowOfNulls() throws Exception {
+    Path file = file("");
+    String rows =
+        "SELECT nullif(i, 6000) AS a, CASE WHEN i < 6000 THEN repeat('x', 1000) END AS b FROM generate_series(1, 6000) i ORDER BY i";
+    try (var connection = workspace.cluster().connect();
+        var out = Files.newOutputStream(file)) {
+      new Export(rows, ExportFormat.CSV).to(connection, out, Workspace.SILENT);
+    }
+    assertThat(loaded(null, NO_HINTS, "count(*), count(b)", file)).containsExactly("6000|5999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12,50\n3,25\n", "12,0\n3,75\n", "1.012,5\n-996,75\n"})
+  void testDecimalMarkSettlesALoneColumn(String rows) throws Exception {
+    Path file = file("Площадь, га\n" + rows);
+    assertRefused(null, workspace.request("t", file), "--decimal-mark");
+    assertThat(loaded(null, marking(DecimalMark.COMMA), "sum(площадь_га)", file))
+        .containsExactly("15.75");
+    assertThat(loaded(null, marking(DecimalMark.POINT), "count(га)", file)).containsExactly("2");
+  }
+
+  private static InputOptions marking(DecimalMark mark) {
+    return NO_HINTS.with(new ValueOptions(null, null, mark, List.of(), List.of(), false));
+  }
+
+  @Test
+  void testWholeCoordinatesAreNoLoneColumn() throws Exception {
+    assertThat(loaded(null, "lon, lat\n12,5\n", "ST_AsText(geom)")).containsExactly("POINT(12 5)");
+  }
+
+  @Test
+  void testNestedDurationsKeepTheirUnits() throws Exception {
+    String values =
+        "(laps->>0)::interval::text, laps->>1, visit->>'n', (visit->'stays'->>0)::interval::text, waits::text";
+    assertThat(loaded(null, NO_HINTS, values, resource("nested-durations.parquet")))
+        .containsExactly("00:01:30||2|00:00:01.5|{\"1 seconds\":\"0.000002 seconds\"}");
   }
 }

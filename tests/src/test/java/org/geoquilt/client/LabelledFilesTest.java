@@ -216,7 +216,30 @@ class LabelledFilesTest {
     files = List.of(new InputFile(directory.resolve("a.csv"), adding));
     try (Connection connection = CLUSTER.connect()) {
       command().createTable(connection, Workspace.SILENT);
-      assertThat(command().alterTable(connection, Workspace.SILENT)).isEmpty();
+      assertThat(command().source(connection, 2, 1).alterations()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-05-01", "2026-05"})
+  void testFailedWritersChangeNoColumnAndCanResume(String date) throws Exception {
+    analyst.run(
+        "CREATE TABLE t (eventdate date, geom geometry); INSERT INTO t VALUES ('2020-01-02')");
+    InputOptions adding = ArchivesAndLaterFilesTest.options(null, null, true);
+    String start = "eventDate,n<1,lon,lat\n" + date;
+    Path may = Files.writeString(directory.resolve("may.csv"), start + ",1,1,1\n");
+    Path june = Files.writeString(directory.resolve("june.csv"), start + ",2.5,1,500\n");
+    files = List.of(new InputFile(may, adding), new InputFile(june, adding));
+    assertThatThrownBy(() -> load(2)).hasMessageContaining("june.csv");
+    assertThat(analyst.run("SELECT *, pg_typeof(eventdate) FROM t"))
+        .containsExactly("2020-01-02||date");
+
+    Files.writeString(june, start + ",2,1,50\n");
+    assertThat(load(2)).isEqualTo(new FileLoad.Loaded(2, 0, List.of()));
+    assertThat(load(2)).isEqualTo(new FileLoad.Repeated());
+    assertThat(analyst.run("SELECT eventdate, n_1 FROM t ORDER BY 2"))
+        .containsExactly(date + "|1", date + "|2", "2020-01-02|");
+    assertThat(analyst.run("SELECT col_description('t'::regclass, 3)"))
+        .containsExactly("Loaded from the field: n<1");
   }
 }

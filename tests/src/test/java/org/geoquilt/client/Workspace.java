@@ -25,14 +25,7 @@ import org.geoquilt.node.TestCluster;
 
 /** A user's directory and cluster, with a new connection for each command. */
 public record Workspace(TestCluster cluster, Path directory) {
-  public static final RowCounter SILENT =
-      new RowCounter() {
-        @Override
-        public void begin(String task, long rows) {}
-
-        @Override
-        public void row() {}
-      };
+  public static final RowCounter SILENT = RowCounter.SILENT;
 
   record Request(
       String table,

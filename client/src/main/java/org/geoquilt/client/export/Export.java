@@ -18,10 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.geoquilt.client.AtomicFile;
+import org.geoquilt.client.ClusterSystems;
 import org.geoquilt.client.NullRowMark;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
+import org.geoquilt.crs.AddedDefinitions;
 
 /** One query, and the form of its result. It runs in a transaction that cannot write. */
 public record Export(String sql, ExportFormat format) {
@@ -66,10 +68,11 @@ public record Export(String sql, ExportFormat format) {
           Path directory = name.toAbsolutePath().getParent();
           parts.add(outputs.register(new ExportPart(format, out, directory, ranges)));
         }
+        AddedDefinitions systems = systemsFor(readers.first());
         readers.inShards(
             sql,
             files.size(),
-            (number, reader) -> rows.add(fetch(reader, parts.get(number), progress)));
+            (number, reader) -> rows.add(fetch(reader, systems, parts.get(number), progress)));
         ParallelClients.run(
             parts.size(),
             number -> {
@@ -101,8 +104,14 @@ public record Export(String sql, ExportFormat format) {
   /** Says how many rows it wrote. */
   public long to(Connection connection, OutputStream out, RowCounter progress)
       throws IOException, SQLException {
-    try (ExportPart part = wholeOutput(out, Path.of(System.getProperty("java.io.tmpdir")))) {
-      return write(connection, part, progress);
+    MarkingStream marking = new MarkingStream(out);
+    try (ExportPart part =
+        wholeOutput(
+            format == ExportFormat.CSV ? marking : out,
+            Path.of(System.getProperty("java.io.tmpdir")))) {
+      long rows = write(connection, part, progress);
+      marking.finish(part.needsNullRowMark());
+      return rows;
     }
   }
 
@@ -122,19 +131,26 @@ public record Export(String sql, ExportFormat format) {
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
-    long rows = fetch(connection, part, progress);
+    long rows = fetch(connection, systemsFor(connection), part, progress);
     part.finish();
     return rows;
   }
 
-  private long fetch(Connection connection, ExportPart part, RowCounter progress)
+  private long fetch(
+      Connection connection, AddedDefinitions systems, ExportPart part, RowCounter progress)
       throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(FETCHED_ROWS);
       try (ResultSet result = ConvertedQuery.run(statement, sql, format)) {
-        return part.fetch(result, progress);
+        return part.fetch(result, systems, progress);
       }
     }
+  }
+
+  private AddedDefinitions systemsFor(Connection connection) throws SQLException {
+    return format == ExportFormat.GEOJSON || format == ExportFormat.GEOPARQUET
+        ? ClusterSystems.read(connection)
+        : AddedDefinitions.NONE;
   }
 }

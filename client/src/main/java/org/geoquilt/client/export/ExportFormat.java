@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.export.CsvOutput;
 import org.geoquilt.export.GeoJsonOutput;
@@ -41,7 +42,11 @@ public enum ExportFormat {
   }
 
   /** The ranges are those of the numeric columns, by position. Only Parquet needs them. */
-  RowWriter open(List<Column> columns, Map<Integer, DecimalRange> ranges, OutputStream out)
+  RowWriter open(
+      List<Column> columns,
+      Map<Integer, DecimalRange> ranges,
+      AddedDefinitions added,
+      OutputStream out)
       throws IOException {
     if (this == GEOJSON || this == GEOPARQUET) {
       Set<String> names = new HashSet<>();
@@ -55,8 +60,8 @@ public enum ExportFormat {
     return switch (this) {
       case TABLE -> new TableOutput(columns, out);
       case CSV -> new CsvOutput(columns, out);
-      case GEOJSON -> new GeoJsonOutput(columns, out);
-      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges), out);
+      case GEOJSON -> new GeoJsonOutput(columns, added, out);
+      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges, added), out);
     };
   }
 }

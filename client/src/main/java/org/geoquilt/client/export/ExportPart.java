@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentMap;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.SystemColumn;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -43,6 +44,7 @@ final class ExportPart implements Closeable {
   /** The columns by which a load of the file would place shapes that name no system. */
   private List<SystemColumn> systems = List.of();
 
+  private AddedDefinitions added = AddedDefinitions.NONE;
   private ResultSpool spool;
   private boolean hasBlankRow;
 
@@ -59,7 +61,9 @@ final class ExportPart implements Closeable {
   }
 
   /** Takes the whole result, and says how many rows it has. */
-  long fetch(ResultSet result, RowCounter progress) throws IOException, SQLException {
+  long fetch(ResultSet result, AddedDefinitions definitions, RowCounter progress)
+      throws IOException, SQLException {
+    added = definitions;
     describe(result);
     if (format == ExportFormat.CSV) {
       systems = SystemColumn.ofShapesAmong(Lists.transform(columns, Column::name));
@@ -104,7 +108,7 @@ final class ExportPart implements Closeable {
   }
 
   private RowWriter open() throws IOException {
-    return format.open(columns, Map.copyOf(ranges), out);
+    return format.open(columns, Map.copyOf(ranges), added, out);
   }
 
   private void measure(List<String> texts) {
@@ -126,7 +130,8 @@ final class ExportPart implements Closeable {
       Type type = columns.get(values.size()).type();
       values.add(bytes == null ? null : StoredValues.parse(type, bytes, 0, bytes.length));
     }
-    if (systems.stream().anyMatch(column -> column.deniesLonLat(texts.get(column.position())))) {
+    if (SystemColumn.governing(systems, texts).stream()
+        .anyMatch(column -> column.deniesLonLat(texts.get(column.position())))) {
       values.replaceAll(ExportPart::namingLonLat);
     }
     return values;

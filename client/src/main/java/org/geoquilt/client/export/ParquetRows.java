@@ -18,6 +18,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Types;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
@@ -35,13 +36,14 @@ final class ParquetRows extends WriteSupport<List<Object>> {
   /** Any number of 38 digits fits. */
   private static final int DECIMAL_BYTES = 16;
 
-  private final GeometryConversions functions = new GeometryConversions();
+  private final GeometryConversions functions;
   private final List<Column> columns;
   private final Map<Integer, DecimalRange> ranges;
   private final Set<String> withoutSystem = new HashSet<>();
   private RecordConsumer out;
 
-  ParquetRows(List<Column> columns, Map<Integer, DecimalRange> ranges) {
+  ParquetRows(List<Column> columns, Map<Integer, DecimalRange> ranges, AddedDefinitions added) {
+    functions = new GeometryConversions(added);
     this.ranges = ranges;
     this.columns = columns;
   }

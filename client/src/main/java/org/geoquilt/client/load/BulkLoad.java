@@ -47,6 +47,7 @@ public final class BulkLoad {
   private final RowSource source;
   private final List<RowSource.Share> shares;
   private final StagingTables staging;
+  private final SchemaEvolution.Alteration alteration;
   private final GatewayFailover gateways;
   private final LoadProgress progress;
 
@@ -63,6 +64,10 @@ public final class BulkLoad {
     this.source = source;
     this.progress = progress;
     shares = source.shares();
+    alteration =
+        source instanceof FileRowSource files
+            ? files.alteration()
+            : SchemaEvolution.Alteration.NONE;
     staging =
         new StagingTables(
             group.label, shares.stream().map(RowSource.Share::table).distinct().toList());
@@ -148,6 +153,7 @@ public final class BulkLoad {
   }
 
   private long load(LoadLabels before) throws IOException, SQLException, InterruptedException {
+    long stored;
     try (TileReservation reservation =
         new TileReservation(gateways, before.presentLabel(group.machine))) {
       long rows = reserve(reservation, before);
@@ -157,6 +163,7 @@ public final class BulkLoad {
       write(id, rows);
       mayBePublished = group.machines > 1;
       LoadLabels written = await("to write", (now, machine) -> now.hasAllShares(machine, id));
+      stored = written.storedRows(id);
       if (group.machine == 1) {
         // Its label still shows, but the parts may now merge.
         reservation.begin();
@@ -165,7 +172,8 @@ public final class BulkLoad {
     }
     long published = await("to publish", (_, machine) -> machine != 1).published().orElseThrow();
     gateways.attempt(0, this::dropStaging);
-    return published;
+    // A change of type counts the rows that it rewrites, too.
+    return alteration.isEmpty() ? published : stored;
   }
 
   /** Returns how many rows this machine has yet to send, or 0 if that is not known. */
@@ -300,7 +308,11 @@ public final class BulkLoad {
           try {
             if (!isPublished(connection)) {
               requireRows(labels.storedRows(id), staging.rows(connection));
-              handOver(connection, id);
+              if (alteration.isEmpty()) {
+                handOver(connection, id);
+              } else {
+                alterAndHandOver(connection, id);
+              }
             }
           } catch (SQLException e) {
             // An earlier request has arrived late, and taken the staging tables.
@@ -328,6 +340,23 @@ public final class BulkLoad {
         throw e;
       }
       handOver(connection, id);
+    }
+  }
+
+  private void alterAndHandOver(Connection connection, long id) throws SQLException {
+    try {
+      staging.alterAndCopy(connection, alteration, digestOfPublication(id));
+      mayBePublished = true;
+      connection.commit();
+    } catch (SQLException e) {
+      if (GatewayFailover.passingCause(e).isPresent()) {
+        throw e;
+      }
+      connection.rollback();
+      // An earlier attempt may have committed just now.
+      if (!isPublished(connection)) {
+        throw e;
+      }
     }
   }
 

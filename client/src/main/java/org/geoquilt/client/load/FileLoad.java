@@ -7,8 +7,10 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.geoquilt.client.ClusterSystems;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
 
 /**
@@ -18,6 +20,7 @@ import org.geoquilt.data.type.Column;
  * @param replace whether the table's present rows go
  * @param rejects where bad rows go; if null, the first one ends the load
  * @param label names the load, so that it happens at most once
+ * @param systems those that users have added. A load asks the cluster for them when it starts
  */
 public record FileLoad(
     String table,
@@ -26,9 +29,21 @@ public record FileLoad(
     boolean replace,
     boolean makeValid,
     Path rejects,
-    String label) {
+    String label,
+    AddedDefinitions systems) {
   public FileLoad {
     requireLabel(label);
+  }
+
+  public FileLoad(
+      String table,
+      List<InputFile> files,
+      int srid,
+      boolean replace,
+      boolean makeValid,
+      Path rejects,
+      String label) {
+    this(table, files, srid, replace, makeValid, rejects, label, AddedDefinitions.NONE);
   }
 
   /** To a gateway an empty label is none. */
@@ -92,7 +107,8 @@ public record FileLoad(
 
   private Outcome load(Connection connection, String digest, RowCounter progress)
       throws IOException, SQLException {
-    List<InputFile> inputs = filesFor(connection);
+    FileLoad informed = informedBy(connection);
+    List<InputFile> inputs = informed.files;
     TargetTable target = new TargetTable(connection, table);
     TargetColumns columns = target.describe();
     long total = RowCounter.UNKNOWN_TOTAL;
@@ -121,7 +137,7 @@ public record FileLoad(
     try (BadRows bad = new BadRows(rejects)) {
       long rows =
           new RowSender(target, columns, bad, progress::row)
-              .send(this, inputs, new ColumnNaming(columns));
+              .send(informed, inputs, new ColumnNaming(columns));
       Loaded loaded = new Loaded(rows, bad.publish(), described(created), alterations);
       if (replace && !creates && rows == 0) {
         throw nothingLeft(loaded.rejected());
@@ -170,35 +186,53 @@ public record FileLoad(
     return columns;
   }
 
-  /** Changes the existing table to fit the files, and returns the actions as in {@link Loaded}. */
-  public List<String> alterTable(Connection connection, RowCounter progress) throws SQLException {
-    TargetTable target = new TargetTable(connection, table);
-    if (target.columns().isEmpty()) {
-      return List.of();
+  /**
+   * Plans the change by which the existing table fits the files, and makes it to the staging table.
+   * The table itself is changed by the commit that publishes the rows.
+   */
+  private SchemaEvolution.Alteration stageAlteration(Connection connection, TargetColumns columns)
+      throws SQLException {
+    SchemaEvolution.Alteration planned =
+        new SchemaEvolution(this, files, columns).plan(RowCounter.SILENT);
+    if (planned.isEmpty() || CommittedLoad.find(connection, label).isPresent()) {
+      return SchemaEvolution.Alteration.NONE;
     }
-    SchemaEvolution.Alteration alteration =
-        new SchemaEvolution(this, filesFor(connection), target.describe()).plan(progress);
-    connection.setAutoCommit(false);
-    alteration.applyTo(target);
-    connection.setAutoCommit(true);
-    return alteration.actions();
+    new StagingTables(label, List.of(table)).create(connection, planned);
+    return planned.withTypesOf(stagingTable(connection).columns());
   }
 
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */
   public FileRowSource source(Connection connection, int writers, int machines)
       throws SQLException {
+    FileLoad informed = informedBy(connection);
     TargetColumns columns = new TargetTable(connection, table).describe();
     boolean creates = columns.all().isEmpty() && machines == 1;
-    if (creates) {
+    // Rows that bring a change are published by a copy, so it is made only on request.
+    SchemaEvolution.Alteration alteration =
+        !creates && machines == 1 && files.stream().anyMatch(file -> file.hints().addColumns())
+            ? informed.stageAlteration(connection, columns)
+            : SchemaEvolution.Alteration.NONE;
+    if (creates || !alteration.isEmpty()) {
       columns = stagingTable(connection).describe();
     }
     if (columns.all().isEmpty()) {
       throw new IllegalArgumentException(
           "create the table " + table + " first: one machine's files may not show all its types");
     }
-    FileLoad ofRole =
-        new FileLoad(table, filesFor(connection), srid, replace, makeValid, rejects, label);
-    return new FileRowSource(ofRole, columns, creates, writers, machines);
+    return new FileRowSource(informed, columns, creates, alteration, writers, machines);
+  }
+
+  /** Returns this load with the role's order of dates and the cluster's reference systems. */
+  private FileLoad informedBy(Connection connection) throws SQLException {
+    return new FileLoad(
+        table,
+        filesFor(connection),
+        srid,
+        replace,
+        makeValid,
+        rejects,
+        label,
+        ClusterSystems.read(connection));
   }
 
   private IllegalArgumentException nothingLeft(long rejected) {

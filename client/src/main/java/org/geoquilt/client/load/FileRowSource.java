@@ -24,12 +24,20 @@ public final class FileRowSource implements RowSource {
   private final TargetColumns columns;
   private final ColumnNaming naming;
   private final boolean creates;
+  private final SchemaEvolution.Alteration alteration;
   private final int machines;
   private final List<Share> shares = new ArrayList<>();
   private final AtomicLongArray rejected;
 
-  /** The load's table must have these columns. */
-  FileRowSource(FileLoad load, TargetColumns columns, boolean creates, int writers, int machines) {
+  /** The load's table must have these columns, once it is created or altered. */
+  FileRowSource(
+      FileLoad load,
+      TargetColumns columns,
+      boolean creates,
+      SchemaEvolution.Alteration alteration,
+      int writers,
+      int machines) {
+    this.alteration = alteration;
     this.creates = creates;
     this.load = load;
     this.columns = columns;
@@ -68,6 +76,15 @@ public final class FileRowSource implements RowSource {
   @Override
   public boolean createsTables() {
     return creates;
+  }
+
+  SchemaEvolution.Alteration alteration() {
+    return alteration;
+  }
+
+  /** Returns the actions of the ALTER TABLE that is committed with the rows. */
+  public List<String> alterations() {
+    return alteration.actions();
   }
 
   /** How many rows were set aside by the shares that this process sent. */
@@ -117,6 +134,11 @@ public final class FileRowSource implements RowSource {
     Rows rows =
         (connection, table, _) ->
             RowSender.send(new TargetTable(connection, table), columns.all(), sample.rows());
-    return new SampleRows(load.table(), sample.factor(), rows);
+    // Until the end, only the staging table has the new columns.
+    String sampled =
+        alteration.isEmpty()
+            ? load.table()
+            : new StagingTables(load.label(), List.of(load.table())).of(load.table());
+    return new SampleRows(sampled, sample.factor(), rows);
   }
 }

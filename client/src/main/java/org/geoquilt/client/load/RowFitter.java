@@ -73,7 +73,7 @@ final class RowFitter {
     names = naming.nextFile();
     spellings = file.spellings();
     round = file.hints().values().round();
-    shapes = new ShapeFitter(load.srid(), load.makeValid(), round);
+    shapes = new ShapeFitter(load.srid(), load.makeValid(), round, load.systems());
   }
 
   /** The fields that make the geometry also fill the table's columns of their names. */

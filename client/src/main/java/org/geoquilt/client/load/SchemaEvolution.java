@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
@@ -41,10 +42,39 @@ final class SchemaEvolution {
   private static final Pattern YEAR_MONTH_OR_RANGE =
       Pattern.compile("[12]\\d{3}(-(0[1-9]|1[0-2]))?|[12]\\d{3}[-+\\d:.TZ]*/\\d\\d[-+\\d:.TZ]*");
 
-  /** The actions of an ALTER TABLE, and the fields to record for the columns that they add. */
-  record Alteration(List<String> actions, Map<String, String> fields) {
+  /** The columns that become text, the new ones, and the fields to record for those. */
+  record Alteration(List<String> widened, List<Column> added, Map<String, String> fields) {
+    static final Alteration NONE = new Alteration(List.of(), List.of(), Map.of());
+
+    boolean isEmpty() {
+      return widened.isEmpty() && added.isEmpty();
+    }
+
+    /** Returns the actions of an ALTER TABLE. */
+    List<String> actions() {
+      return Stream.concat(
+              widened.stream().map(name -> "ALTER COLUMN " + Quoting.name(name) + " TYPE text"),
+              added.stream()
+                  .map(
+                      column ->
+                          "ADD COLUMN "
+                              + Quoting.name(column.name())
+                              + " "
+                              + TargetTable.written(column)))
+          .toList();
+    }
+
+    /** A load that resumes with a mended file keeps the types that its stored rows have. */
+    Alteration withTypesOf(List<Column> staged) {
+      Map<String, Column> byName = Maps.uniqueIndex(staged, Column::name);
+      return new Alteration(
+          widened,
+          added.stream().map(column -> byName.getOrDefault(column.name(), column)).toList(),
+          fields);
+    }
+
     void applyTo(TargetTable table) throws SQLException {
-      table.alter(actions);
+      table.alter(actions());
       table.recordFields(fields);
     }
   }
@@ -68,8 +98,7 @@ final class SchemaEvolution {
   /** The result has no actions if the table is to stay as it is. */
   Alteration plan(RowCounter progress) {
     files.forEach(this::examine);
-    List<String> actions = new ArrayList<>();
-    mixedDates.forEach(name -> actions.add("ALTER COLUMN " + Quoting.name(name) + " TYPE text"));
+    List<Column> added = new ArrayList<>();
     Map<String, String> fields = Map.of();
     if (addsColumns) {
       progress.begin("Reading", RowCounter.UNKNOWN_TOTAL);
@@ -77,12 +106,11 @@ final class SchemaEvolution {
       fields = inference.newFields();
       for (Column column : inference.fieldColumns()) {
         if (!byName.containsKey(column.name())) {
-          actions.add(
-              "ADD COLUMN " + Quoting.name(column.name()) + " " + TargetTable.written(column));
+          added.add(column);
         }
       }
     }
-    return new Alteration(actions, fields);
+    return new Alteration(List.copyOf(mixedDates), added, fields);
   }
 
   private void examine(InputFile file) {

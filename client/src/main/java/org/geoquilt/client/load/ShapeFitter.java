@@ -3,6 +3,7 @@ package org.geoquilt.client.load;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Dimensions;
@@ -24,8 +25,8 @@ final class ShapeFitter {
   /** Longitudes from 0 to 360 are in use, and real maps overshoot a pole by a rounding error. */
   private static final Envelope LON_LAT = new Envelope(-360, 360, -90.001, 90.001);
 
-  private static final ThreadLocal<GeometryConversions> FUNCTIONS =
-      ThreadLocal.withInitial(GeometryConversions::new);
+  @SuppressWarnings("ThreadLocalUsage") // Each load has its own systems.
+  private final ThreadLocal<GeometryConversions> functions;
 
   private final Map<Integer, Integer> horizontalParts = new ConcurrentHashMap<>();
   private final int srid;
@@ -33,7 +34,8 @@ final class ShapeFitter {
   private final boolean round;
 
   /** Shapes go to {@code srid} if their column does not demand another. */
-  ShapeFitter(int srid, boolean makeValid, boolean round) {
+  ShapeFitter(int srid, boolean makeValid, boolean round, AddedDefinitions added) {
+    functions = ThreadLocal.withInitial(() -> new GeometryConversions(added));
     this.srid = srid;
     this.makeValid = makeValid;
     this.round = round;
@@ -50,7 +52,7 @@ final class ShapeFitter {
       requireStraightEnough(shape);
     }
     Geometry moved =
-        FUNCTIONS
+        functions
             .get()
             .transform(shape.getSRID() == target ? shape : withoutVerticalDatum(shape), target);
     requireOnGlobe(moved);
@@ -81,7 +83,7 @@ final class ShapeFitter {
     // The planar repair would take a polygon across the antimeridian for one that crosses itself.
     boolean isPlanar = column == Type.GEOMETRY || declared != Type.GEOGRAPHY;
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
-        ? FUNCTIONS.get().makeValid(moved)
+        ? functions.get().makeValid(moved)
         : moved;
   }
 
@@ -96,7 +98,8 @@ final class ShapeFitter {
     if (CrsTables.isInDegrees(shape.getSRID())
         && !shape.isEmpty()
         && !LON_LAT.covers(shape.getEnvelopeInternal())) {
-      throw bad("not longitude and latitude; if the file is in another system, give --from-srid");
+      throw bad(
+          "not longitude and latitude; they may be swapped, or if the file is in another system, give --from-srid");
     }
   }
 

@@ -33,11 +33,17 @@ record StagingTables(String label, List<String> targets) {
 
   /** Creates those that are not there. */
   void create(Connection connection) throws SQLException {
+    create(connection, SchemaEvolution.Alteration.NONE);
+  }
+
+  /** Creates those that are not there, as their targets will be after a change. */
+  void create(Connection connection, SchemaEvolution.Alteration alteration) throws SQLException {
     connection.setAutoCommit(false);
     for (String target : targets) {
       TargetTable staged = new TargetTable(connection, of(target));
       if (staged.columns().isEmpty()) {
         staged.createLike(new TargetTable(connection, target));
+        alteration.applyTo(staged);
         staged.alter(List.of("OWNER TO CURRENT_USER"));
       } else if (!staged.belongsToUser()) {
         throw new SqlException(
@@ -55,17 +61,47 @@ record StagingTables(String label, List<String> targets) {
   /** Throws if a target was altered since they were created, so that they cannot be published. */
   void requireColumnsOfTargets(Connection connection) throws SQLException {
     for (String target : targets) {
-      TargetColumns staged = new TargetTable(connection, of(target)).describe();
-      TargetColumns wanted = new TargetTable(connection, target).describe();
-      boolean haveOtherFields =
-          !Maps.difference(staged.fields(), wanted.fields()).entriesDiffering().isEmpty();
-      if (!staged.all().isEmpty() && (haveOtherFields || !staged.all().equals(wanted.all()))) {
+      if (differsFromTarget(connection, target)) {
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "%s has changed since this load began; start again after %s"
                 .formatted(target, dropping()));
       }
     }
+  }
+
+  private boolean differsFromTarget(Connection connection, String target) throws SQLException {
+    TargetColumns staged = new TargetTable(connection, of(target)).describe();
+    TargetColumns wanted = new TargetTable(connection, target).describe();
+    boolean haveOtherFields =
+        !Maps.difference(staged.fields(), wanted.fields()).entriesDiffering().isEmpty();
+    return !staged.all().isEmpty() && (haveOtherFields || !staged.all().equals(wanted.all()));
+  }
+
+  /**
+   * Begins the transaction that alters the targets, gives them all the rows, and drops these
+   * tables. The rows are copied, since {@code system.append} cannot follow an ALTER. The caller
+   * commits.
+   */
+  void alterAndCopy(Connection connection, SchemaEvolution.Alteration alteration, String digest)
+      throws SQLException {
+    Statements statements = new Statements(connection);
+    statements.beginLoad(label, digest);
+    for (String name : targets) {
+      TargetTable target = new TargetTable(connection, name);
+      statements.execute("LOCK TABLE " + target.sql());
+      // Another load may have made the same change meanwhile.
+      if (differsFromTarget(connection, name)) {
+        alteration.applyTo(target);
+      }
+    }
+    requireColumnsOfTargets(connection);
+    for (String name : targets) {
+      statements.execute(
+          "INSERT INTO %s TABLE public.%s"
+              .formatted(new TargetTable(connection, name).sql(), of(name)));
+    }
+    drop(connection);
   }
 
   /** Tells them from earlier tables of the same names; 0 if they are not there. */

@@ -10,19 +10,17 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
-import org.apache.arrow.flatbuf.Type;
 
 /**
  * What the Arrow schema in a Parquet file says beyond Parquet's own types, by the names of columns.
  *
  * @param shapes GeoArrow's descriptions, in the form that GeoParquet has
- * @param durations how many decimal places of a second the counts in each such column have
+ * @param durations for each column that holds some, where they are
  */
-record ArrowSchema(Map<String, JsonNode> shapes, Map<String, Integer> durations) {
+record ArrowSchema(Map<String, JsonNode> shapes, Map<String, ArrowDurations> durations) {
   static final ArrowSchema NONE = new ArrowSchema(Map.of(), Map.of());
 
   private static final String PREFIX = "geoarrow.";
@@ -39,12 +37,12 @@ record ArrowSchema(Map<String, JsonNode> shapes, Map<String, Integer> durations)
       for (int at = 0; at < schema.fieldsLength(); at++) {
         Field field = schema.fields(at);
         describe(field).ifPresent(description -> found.shapes.put(field.name(), description));
-        if (field.typeType() == Type.Duration) {
-          // The units are numbered from seconds on, in steps of a thousand.
-          found.durations.put(field.name(), 3 * ((Duration) field.type(new Duration())).unit());
+        ArrowDurations durations = ArrowDurations.of(field);
+        if (durations.hasAny()) {
+          found.durations.put(field.name(), durations);
         }
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       throw new IOException("its Arrow schema is damaged", e);
     }
     return found;

@@ -21,6 +21,9 @@ record CsvDialect(char separator, char quote) {
   /** Of two that nothing else tells apart, the earlier counts. */
   private static final List<Character> SEPARATORS = List.of('\t', ',', ';');
 
+  /** So many rows of one number lie before the end of the text, which may cut the last. */
+  private static final int WHOLE_ROWS = 1000;
+
   private static final Splitter LINES = Splitter.on(CharMatcher.anyOf("\r\n")).omitEmptyStrings();
   private static final Pattern BLANK_LINES = Pattern.compile("\\A[ \r\n]*[\r\n]");
   private static final Pattern BRACKETS = Pattern.compile("\\([^()\t]*\\)|\\[[^\\[\\]\t]*]");
@@ -31,7 +34,6 @@ record CsvDialect(char separator, char quote) {
   /** A quoted field, which the text's end may cut. */
   static final Pattern QUOTED = Pattern.compile("(?<=^|[,;|\t\r\n])(?:\"[^\"]*+(?:\"|\\z))++");
 
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("-?\\d+(,\\d*)?\\s*");
   private static final Pattern DECLARATION = Pattern.compile("(?i)(\"?)sep=([^\"])\\1[\r\n]");
 
   /** What a first line such as Excel's {@code sep=;} says; or null. */
@@ -45,7 +47,7 @@ record CsvDialect(char separator, char quote) {
   }
 
   /** The text starts with the header, and may end anywhere after it. */
-  static CsvDialect of(String text) {
+  static CsvDialect of(String text, InputOptions hints) {
     List<String> lines = LINES.splitToList(withoutQuotedFields(text));
     if (lines.isEmpty()) {
       return new CsvDialect(',', '"');
@@ -53,14 +55,14 @@ record CsvDialect(char separator, char quote) {
     String header = lines.getFirst();
     return UNQUOTED_HEADERS.stream().anyMatch(header::contains)
         ? new CsvDialect('\t', NO_QUOTE)
-        : new CsvDialect(separator(header, lines.subList(1, lines.size())), '"');
+        : new CsvDialect(separator(header, lines.subList(1, lines.size()), hints), '"');
   }
 
   /**
    * The header's weightiest mark, unless the rows refute it. A few bad rows must not choose another
    * one, for then they would be stored instead of being refused.
    */
-  private static char separator(String header, List<String> rows) {
+  private static char separator(String header, List<String> rows, InputOptions hints) {
     String marks = PADDING.matcher(BRACKETS.matcher(header).replaceAll("")).replaceAll("");
     char best =
         SEPARATORS.stream()
@@ -87,13 +89,34 @@ record CsvDialect(char separator, char quote) {
     }
     if (best == ','
         && count(',', header) == 1
-        && !rows.isEmpty()
-        && rows.stream().allMatch(DECIMAL_COMMA.asMatchPredicate())
-        && count('\t', header) > 0) {
-      throw new IllegalArgumentException(
-          "its commas may separate two columns, or start the decimals of one; put a line sep=, or sep=; first");
+        && mayBeDecimals(rows.subList(0, Math.min(rows.size(), WHOLE_ROWS)))
+        && !GeometryNames.havePair(Splitter.on(',').splitToList(header), hints)) {
+      return switch (hints.values().decimalMark()) {
+        case POINT -> ',';
+        case COMMA -> ';';
+        case null ->
+            throw new IllegalArgumentException(
+                "its commas may separate two columns, or start the decimals of one; give --decimal-mark point or comma, or put a line sep=, or sep=; first");
+      };
     }
     return best;
+  }
+
+  /**
+   * A program writes decimals with a fixed number of places, or else without needless zeros. So the
+   * rows 1,5 and 2,70 prove two columns.
+   */
+  private static boolean mayBeDecimals(List<String> rows) {
+    List<String> fractions =
+        rows.stream()
+            .filter(row -> row.contains(","))
+            .map(row -> row.substring(row.indexOf(',') + 1).strip())
+            .toList();
+    return !fractions.isEmpty()
+        && rows.stream()
+            .allMatch(row -> !row.contains(",") || DecimalMark.COMMA.read(row.strip()) != null)
+        && (fractions.stream().map(String::length).distinct().count() == 1
+            || fractions.stream().noneMatch(digits -> digits.length() > 1 && digits.endsWith("0")));
   }
 
   private static int bare(char mark, String marks) {

@@ -111,7 +111,7 @@ public record CsvLayout(
           throw new IllegalArgumentException("it has no line " + given + " near its start");
         }
       }
-      return candidate(text, offset, declared).layout(false);
+      return candidate(text, offset, declared, hints).layout(false);
     }
     List<Integer> starts = lineStarts(text);
     starts = starts.subList(ofFirstLine == null || starts.isEmpty() ? 0 : 1, starts.size());
@@ -122,7 +122,7 @@ public record CsvLayout(
     for (int start : starts) {
       Candidate next;
       try {
-        next = candidate(text, start, declared);
+        next = candidate(text, start, declared, hints);
       } catch (IllegalArgumentException e) {
         if (above.isEmpty()) {
           throw e;
@@ -204,9 +204,10 @@ public record CsvLayout(
     return starts;
   }
 
-  private static Candidate candidate(String whole, int offset, CsvDialect declared) {
+  private static Candidate candidate(
+      String whole, int offset, CsvDialect declared, InputOptions hints) {
     String text = whole.substring(offset);
-    CsvDialect dialect = declared != null ? declared : CsvDialect.of(text);
+    CsvDialect dialect = declared != null ? declared : CsvDialect.of(text, hints);
     List<List<String>> records = new ArrayList<>();
     try {
       CsvReader.builder()

@@ -131,7 +131,14 @@ public record InputOptions(
   }
 
   static OptionalInt identify(String definition) {
-    return IDENTIFIED.computeIfAbsent(definition, CrsIdentifier::identify);
+    return IDENTIFIED.computeIfAbsent(
+        definition,
+        text ->
+            switch (text.charAt(0)) {
+              case '+' -> CrsTables.sridOfProjString(text);
+              case '{' -> ProjJson.identify(text);
+              default -> CrsIdentifier.identify(text);
+            });
   }
 
   private static IllegalArgumentException noCode() {

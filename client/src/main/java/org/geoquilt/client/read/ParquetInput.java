@@ -1,9 +1,7 @@
 package org.geoquilt.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Streams;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,7 +13,6 @@ import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
-import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.GeometryType;
@@ -142,8 +139,8 @@ final class ParquetInput {
     List<String> values = new ArrayList<>(names.size());
     for (String name : names.subList(0, fields.size())) {
       Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
-      if (value instanceof Long count && arrow.durations().containsKey(name)) {
-        value = BigDecimal.valueOf(count, arrow.durations().get(name)).toPlainString() + " seconds";
+      if (arrow.durations().containsKey(name)) {
+        value = arrow.durations().get(name).withUnits(value);
       }
       GeometryType kind = nativeKinds.get(values.size());
       values.add(
@@ -215,7 +212,9 @@ final class ParquetInput {
     }
     return new Column(
         name,
-        arrow.durations().containsKey(name) ? Type.INTERVAL : ParquetValues.typeOf(fields.get(at)));
+        arrow.durations().containsKey(name) && arrow.durations().get(name).isDuration()
+            ? Type.INTERVAL
+            : ParquetValues.typeOf(fields.get(at)));
   }
 
   private int srid(int at) throws IOException {
@@ -227,7 +226,7 @@ final class ParquetInput {
     }
     JsonNode system = description.path("crs");
     if (!system.isMissingNode() && !system.isTextual()) {
-      return hints.sridOf(code(system));
+      return hints.sridOf(ProjJson.codeOf(system));
     }
     String text = system.asText(Objects.toString(declaredSystem(at), LON_LAT));
     return text.matches("(?s)\\s*[A-Z_]+\\[.*")
@@ -253,19 +252,7 @@ final class ParquetInput {
             ? file.metadata(system.substring(BY_KEY.length())).orElse("")
             : system;
     return text.stripLeading().startsWith("{")
-        ? code(ParquetValues.JSON.readTree(text))
+        ? ProjJson.codeOf(ParquetValues.JSON.readTree(text))
         : text.replaceFirst("^srid:", "EPSG:");
-  }
-
-  /** An editor may change a parameter and keep the code, which then counts as missing. */
-  private static String code(JsonNode projJson) {
-    double[] parameters =
-        Streams.stream(projJson.at("/conversion/parameters"))
-            .filter(parameter -> parameter.path("unit").isTextual())
-            .mapToDouble(parameter -> parameter.path("value").asDouble())
-            .toArray();
-    return CrsIdentifier.lacksAnyOf(projJson.at("/id/code").asInt(), parameters)
-        ? ""
-        : projJson.at("/id/authority").asText() + ":" + projJson.at("/id/code").asText();
   }
 }

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.format.TextFormat;
@@ -16,7 +17,8 @@ import org.locationtech.jts.geom.Geometry;
  * Tells what the coordinates in the rows of one table of values mean: their system and spelling.
  */
 final class RowCoordinates {
-  private static final Envelope DEGREES = new Envelope(-180, 180, -90, 90);
+  /** Longitudes from 0 to 360 are in use. */
+  private static final Envelope DEGREES = new Envelope(-360, 360, -90, 90);
 
   private static final int WGS_84_WITH_HEIGHTS = 4979;
 
@@ -96,7 +98,18 @@ final class RowCoordinates {
     }
     NavigableSet<Integer> claims = new TreeSet<>(keyed);
     Optional.ofNullable(declared).ifPresent(claims::add);
-    systems.forEach(column -> column.sridOf(values.get(column.position())).ifPresent(claims::add));
+    for (SystemColumn column : SystemColumn.governing(systems, values)) {
+      OptionalInt srid = column.sridOf(values.get(column.position()));
+      if (namedAsDegrees
+          && column.isCertain()
+          && srid.isPresent()
+          && !CrsTables.isBuiltIn(srid.getAsInt())) {
+        throw InputRow.bad(
+            "its %s %d is no built-in system, and may or may not be that of its degrees; give --from-srid"
+                .formatted(column.name(), srid.getAsInt()));
+      }
+      srid.ifPresent(claims::add);
+    }
     Collections.addAll(claims, own);
     if (claims.contains(Geometries.WGS_84)) {
       claims.remove(WGS_84_WITH_HEIGHTS);

@@ -15,7 +15,7 @@ import org.geoquilt.data.type.Geometries;
  * A column that names each row's coordinate system, by a code or by its datum.
  *
  * @param isCertain whether its name can mean nothing else. A column "crs" may also hold the codes
- *     of railway stations, so there only a code, or a datum with its year, counts
+ *     of railway stations, so there only a code, a definition, or a datum with its year, counts
  */
 public record SystemColumn(String name, int position, boolean isCertain) {
   private static final Pattern CERTAIN =
@@ -25,6 +25,11 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   private static final Pattern CODE_IN_TEXT =
       Pattern.compile(
           "(?i)\\b(?:EPSG|ESRI)(?:[:/][\\d.]*[:/]|\\W*)(\\d{4,6})\\b(?!.*\\b(?:EPSG|ESRI))");
+
+  /** Well-known text, a PROJ string or PROJJSON. */
+  private static final Pattern DEFINITION = Pattern.compile("[A-Z]\\[\"|\\bproj=|CRS\"");
+
+  private static final String FOOTPRINT = "footprintSRS";
 
   /** Darwin Core asks for one of these where the datum is not known. */
   private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
@@ -41,8 +46,23 @@ public record SystemColumn(String name, int position, boolean isCertain) {
 
   /** The same for a column of shapes. Darwin Core's footprint has a system of its own. */
   public static List<SystemColumn> ofShapesAmong(List<String> names) {
-    int own = Iterables.indexOf(names, "footprintSRS"::equalsIgnoreCase);
-    return own < 0 ? among(names) : List.of(new SystemColumn(names.get(own), own, true));
+    int own = Iterables.indexOf(names, FOOTPRINT::equalsIgnoreCase);
+    return own < 0
+        ? among(names)
+        : Stream.concat(Stream.of(new SystemColumn(FOOTPRINT, own, true)), among(names).stream())
+            .toList();
+  }
+
+  /**
+   * Returns the columns that count in a row. A footprint's own system, if it has one, hides the
+   * others.
+   */
+  public static List<SystemColumn> governing(List<SystemColumn> columns, List<String> row) {
+    boolean hasOwn =
+        !columns.isEmpty()
+            && columns.getFirst().name.equals(FOOTPRINT)
+            && columns.getFirst().mustBeKnown(row.get(columns.getFirst().position));
+    return hasOwn ? columns.subList(0, 1) : columns;
   }
 
   /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */
@@ -59,7 +79,7 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   /** Returns the SRID of a code, a definition or a datum's name, and otherwise nothing. */
   OptionalInt named(String value) {
     String text = Strings.nullToEmpty(value).strip();
-    if (text.contains("[\"")) {
+    if (DEFINITION.matcher(text).find() && !text.startsWith("+init=")) {
       return InputOptions.identify(text);
     }
     Matcher code = CODE.matcher(text);
@@ -78,8 +98,8 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   }
 
   private boolean mustBeKnown(String value) {
-    return isCertain
-        && value != null
+    return value != null
+        && (isCertain || DEFINITION.matcher(value).find())
         && !Spellings.meansNull(value)
         && !UNKNOWN.matcher(value.strip()).matches();
   }

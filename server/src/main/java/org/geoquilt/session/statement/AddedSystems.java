@@ -6,11 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -27,9 +25,6 @@ public final class AddedSystems {
   public static final TableName TABLE = new TableName(TableName.PUBLIC, "spatial_ref_sys");
 
   private static final ScopedValue<Boolean> WITHOUT_VIEW = ScopedValue.newInstance();
-  private static final String QUERY =
-      "SELECT srid::int, CASE WHEN upper(auth_name) IN ('EPSG', 'ESRI') THEN auth_srid::int END, proj4text::text FROM "
-          + TABLE.sql();
 
   /** The keys are compared by identity, and each commit to a table makes a new one. */
   private static final Map<Table, List<String>> CACHE = new MapMaker().weakKeys().makeMap();
@@ -92,23 +87,19 @@ public final class AddedSystems {
 
   /** Returns each SRID followed by its definition: a built-in system's code, or a PROJ string. */
   private static List<String> read(StatementContext context) {
-    Map<Long, String> added = new TreeMap<>();
-    try (BatchSource source = context.queries().lookUp(new Statement.Query(Lexer.tokens(QUERY)))) {
+    List<List<String>> listed = new ArrayList<>();
+    try (BatchSource source =
+        context.queries().lookUp(new Statement.Query(Lexer.tokens(AddedDefinitions.QUERY)))) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         for (int row = 0; row < rows.size(); row++) {
-          if (rows.column(0).get(row) instanceof Long srid
-              && !CrsTables.isBuiltIn(srid.intValue())) {
-            added.put(
-                srid,
-                rows.column(1).get(row) instanceof Long code && CrsTables.isBuiltIn(code.intValue())
-                    ? code.toString()
-                    : Objects.toString(rows.column(2).get(row), ""));
-          }
+          int at = row;
+          listed.add(
+              rows.columns().stream()
+                  .map(column -> Objects.toString(column.get(at), null))
+                  .toList());
         }
       }
     }
-    return added.entrySet().stream()
-        .flatMap(each -> Stream.of(each.getKey().toString(), each.getValue()))
-        .toList();
+    return AddedDefinitions.among(listed).pairs();
   }
 }
