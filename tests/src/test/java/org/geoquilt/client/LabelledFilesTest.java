@@ -242,4 +242,19 @@ class LabelledFilesTest {
     assertThat(analyst.run("SELECT col_description('t'::regclass, 3)"))
         .containsExactly("Loaded from the field: n<1");
   }
+
+  @Test
+  void testMendedFileDecidesTheTypesAnew() throws Exception {
+    Path file = Files.writeString(directory.resolve("may.csv"), "zip,lon,lat\n1234,1,500\n");
+    files = List.of(new InputFile(file, FileCases.NO_HINTS));
+    assertThatThrownBy(() -> load(2)).hasMessageContaining("may.csv");
+    String staging = "SELECT max(oid::int8) FROM pg_class WHERE relname LIKE 'incoming%'";
+    List<String> first = analyst.run(staging);
+    assertThatThrownBy(() -> load(2)).hasMessageContaining("may.csv");
+    assertThat(analyst.run(staging)).isEqualTo(first);
+
+    Files.writeString(file, "zip,lon,lat\n01234,1,50\n");
+    load(2);
+    assertThat(analyst.run("SELECT zip FROM t")).containsExactly("01234");
+  }
 }

@@ -48,7 +48,10 @@ record CommittedLoad(String label, boolean byThisUser, String digest, List<Strin
     if (digest == null) {
       throw refusal("by an earlier release or another program, which stored no digest to compare");
     } else if (!digest.equals(expected)) {
-      throw refusal("with other files, or with other options or numbers of writers or machines");
+      throw refusal(
+          !byThisUser
+              ? "by another user"
+              : "with other files, or with other options or numbers of writers or machines");
     }
   }
 

@@ -160,14 +160,24 @@ public record FileLoad(
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
     TargetTable staged = stagingTable(connection);
+    SchemaInference inference = infer(filesFor(connection), progress);
+    dropStagingUnlessItHas(connection, inference.columns(srid));
     if (staged.columns().isEmpty()) {
-      SchemaInference inference = infer(filesFor(connection), progress);
       connection.setAutoCommit(false);
       create(staged, inference);
       staged.alter(List.of("OWNER TO CURRENT_USER"));
       connection.setAutoCommit(true);
     }
     return described(staged.columns());
+  }
+
+  /** A mended file or another option may call for other types. The load then starts afresh. */
+  private void dropStagingUnlessItHas(Connection connection, List<Column> wanted)
+      throws SQLException {
+    List<Column> staged = stagingTable(connection).columns();
+    if (!staged.isEmpty() && !described(staged).equals(described(wanted))) {
+      new StagingTables(label, List.of(table)).drop(connection);
+    }
   }
 
   private TargetTable stagingTable(Connection connection) {
@@ -197,8 +207,9 @@ public record FileLoad(
     if (planned.isEmpty() || CommittedLoad.find(connection, label).isPresent()) {
       return SchemaEvolution.Alteration.NONE;
     }
+    dropStagingUnlessItHas(connection, planned.applyTo(columns.all()));
     new StagingTables(label, List.of(table)).create(connection, planned);
-    return planned.withTypesOf(stagingTable(connection).columns());
+    return planned;
   }
 
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */

@@ -64,13 +64,17 @@ final class SchemaEvolution {
           .toList();
     }
 
-    /** A load that resumes with a mended file keeps the types that its stored rows have. */
-    Alteration withTypesOf(List<Column> staged) {
-      Map<String, Column> byName = Maps.uniqueIndex(staged, Column::name);
-      return new Alteration(
-          widened,
-          added.stream().map(column -> byName.getOrDefault(column.name(), column)).toList(),
-          fields);
+    /** Returns a table's columns as they are after this change. */
+    List<Column> applyTo(List<Column> columns) {
+      return Stream.concat(
+              columns.stream()
+                  .map(
+                      each ->
+                          widened.contains(each.name())
+                              ? new Column(each.name(), Type.TEXT)
+                              : each),
+              added.stream())
+          .toList();
     }
 
     void applyTo(TargetTable table) throws SQLException {

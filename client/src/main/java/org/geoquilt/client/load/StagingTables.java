@@ -89,7 +89,7 @@ record StagingTables(String label, List<String> targets) {
     statements.beginLoad(label, digest);
     for (String name : targets) {
       TargetTable target = new TargetTable(connection, name);
-      statements.execute("LOCK TABLE " + target.sql());
+
       // Another load may have made the same change meanwhile.
       if (differsFromTarget(connection, name)) {
         alteration.applyTo(target);
