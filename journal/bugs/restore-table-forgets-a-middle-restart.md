@@ -11,6 +11,6 @@ Always taking the mark lost, because a table that is renumbered each night would
 
 **Test.** `RestoredCountersTest`. Without the fix each case gave 3 or -3.
 
-**Left.** A descending sequence has no such mark, so a restore from an expired version can still repeat its numbers from between two restarts.
+**Later.** The mark covers only positive numbers that count up. The entry now also keeps the furthest number of a descending sequence, and of one below 1. Without that, `testNumbersOfAnExpiredRestartAreNotGivenAgain` failed for both.
 
 **Cost.** One read of the catalog for each change of the sequence since the version.

@@ -117,6 +117,18 @@ public final class SequenceCounters {
     return new State(sequence).mark();
   }
 
+  /** Returns a position beyond every number that was given out in this direction, if any was. */
+  public Optional<SequencePosition> furthestEver(Sequence sequence) {
+    CatalogProto.SequenceCounter stored = new State(sequence).counter.stored();
+    Optional<Long> furthest =
+        !sequence.options().ascends()
+            ? Optional.of(stored.getFurthestDown()).filter(_ -> stored.hasFurthestDown())
+            : stored.getMark() > 0
+                ? Optional.of(stored.getMark())
+                : Optional.of(stored.getFurthestUp()).filter(_ -> stored.hasFurthestUp());
+    return furthest.map(last -> new SequencePosition(last, true));
+  }
+
   /**
    * Returns the positions from which {@code setval} has gone back, at this version or since. The
    * furthest comes first.
@@ -292,16 +304,27 @@ public final class SequenceCounters {
       return write(position, 0, next.build());
     }
 
+    /** Returns the counter's entry once the sequence has come to a position. */
+    private CatalogProto.SequenceCounter having(CatalogProto.SequenceCounter stored, SequencePosition reached) {
+      long last = reached.last();
+      if (!reached.called()) {
+        return stored;
+      } else if (!sequence.options().ascends()) {
+        return stored.toBuilder().setFurthestDown(stored.hasFurthestDown() ? Math.min(last, stored.getFurthestDown()) : last).build();
+      }
+      return last > 0 ? stored : stored.toBuilder().setFurthestUp(stored.hasFurthestUp() ? Math.max(last, stored.getFurthestUp()) : last).build();
+    }
+
     private boolean write(
         SequencePosition position, long reached, CatalogProto.SequenceCounter ofOrigin) {
       long mark = Math.max(mark(), reached);
       if (!sequence.wasRestarted()) {
-        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), ofOrigin)));
+        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), having(ofOrigin, position))));
       }
       // The first position stays as it is, since the restart may yet be rolled back.
       return entries.apply(
           List.of(
-              counter.replacedBy(mark, counter.position(), counter.stored()),
+              counter.replacedBy(mark, counter.position(), having(counter.stored(), position)),
               origin.replacedBy(0, Optional.of(position), ofOrigin)));
     }
   }

@@ -74,4 +74,23 @@ class RestoredCountersTest {
     assertThat(history.admin().run("INSERT INTO t DEFAULT VALUES RETURNING id"))
         .containsExactly("2");
   }
+
+
+  @ParameterizedTest
+  @CsvSource({"INCREMENT 1, 7, 8", "INCREMENT -1, -7, -8", "MINVALUE -100, -99, -98"})
+  void testNumbersOfAnExpiredRestartAreNotGivenAgain(String options, int given, String next) throws SQLException {
+    history.commit(
+        "DROP TABLE IF EXISTS t",
+        "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (" + options + "))",
+        "CALL system.create_snapshot('s')",
+        "ALTER SEQUENCE t_id_seq RESTART WITH " + given,
+        "INSERT INTO t DEFAULT VALUES",
+        "TRUNCATE t RESTART IDENTITY",
+        "TRUNCATE t RESTART IDENTITY",
+        "CALL system.forget_history()",
+        "CALL system.restore_table('t', 's')",
+        "CALL system.release_snapshot('s')");
+
+    assertThat(history.admin().run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly(next);
+  }
 }

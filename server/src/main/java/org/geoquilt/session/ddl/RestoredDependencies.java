@@ -228,16 +228,12 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
         .map(Sequence.class::cast);
   }
 
-  /** A named snapshot outlives the states after it, so the high-water mark stands in for those. */
+  /** A named snapshot outlives the states after it, so the furthest number stands in for those. */
   private Optional<SequencePosition> boundOfExpiredStates(Sequence old) {
     boolean mayLackStates =
         past.version() < past.present().history().oldest()
             && latest(old).origin().id() != old.origin().id();
-    return Optional.of(old)
-        .filter(_ -> mayLackStates)
-        .map(counters::mark)
-        .filter(mark -> mark > 0)
-        .map(mark -> new SequencePosition(mark, true));
+    return mayLackStates ? counters.furthestEver(old) : Optional.empty();
   }
 
   private Sequence latest(Sequence old) {
