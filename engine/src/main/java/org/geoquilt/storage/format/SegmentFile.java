@@ -1,5 +1,7 @@
 package org.geoquilt.storage.format;
 
+import org.geoquilt.error.SqlState;
+import org.geoquilt.error.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
@@ -127,6 +129,18 @@ public final class SegmentFile implements Segment {
     // The versions get no reader, so they cannot pass for a column that the segment lacks.
     columns = new ColumnReader[storedColumns + constants.size()];
     Arrays.setAll(columns, this::reader);
+  }
+
+  /** Release 0.3 could erase an added column's default from the catalog, beside an append. */
+  private ColumnReader columnAt(int column) {
+    if (column >= columns.length) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "some rows were stored without column %d of their table, and its default is lost".formatted(column + 1),
+          "Release 0.3 lost it after system.append. The other columns can be read. Drop this one, or bring back an earlier version with system.restore_table.",
+          null);
+    }
+    return columns[column];
   }
 
   private ColumnReader reader(int column) {
@@ -315,7 +329,7 @@ public final class SegmentFile implements Segment {
   @Override
   public Vector read(int column, int[] rows) {
     if (column != schema().tiled()) {
-      return columns[column].read(rows);
+      return columnAt(column).read(rows);
     }
     Object[] geometries = new Object[rows.length];
     HeapGuard guard = new HeapGuard();
@@ -367,7 +381,7 @@ public final class SegmentFile implements Segment {
 
   @Override
   public PackedColumn packed(int column) {
-    return column == tiledColumn() ? null : columns[column].packed;
+    return column == tiledColumn() ? null : columnAt(column).packed;
   }
 
   @Override
@@ -414,7 +428,7 @@ public final class SegmentFile implements Segment {
 
   @Override
   public long meanBytes(int column) {
-    return column == schema().tiled() ? 0 : columns[column].heldBytes() / Math.max(1, rows());
+    return column == schema().tiled() ? 0 : columnAt(column).heldBytes() / Math.max(1, rows());
   }
 
   @Override

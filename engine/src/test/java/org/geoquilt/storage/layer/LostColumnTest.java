@@ -1,5 +1,7 @@
 package org.geoquilt.storage.layer;
 
+import org.geoquilt.error.SqlState;
+import org.geoquilt.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,7 +104,7 @@ class LostColumnTest implements CatalogView {
     ChangeLog narrow = load(first, 12, 2L);
     merge(narrow);
 
-    assertThatThrownBy(() -> secondColumn(narrow)).isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(() -> secondColumn(narrow)).isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_IN_PREREQUISITE_STATE));
   }
 
   @ParameterizedTest
