@@ -1,11 +1,13 @@
 package org.geoquilt.data.codec;
 
+import java.util.function.Consumer;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.error.SqlException;
@@ -18,6 +20,16 @@ final class ByteSink {
   private static final int MAX_BYTES = 1 << 30;
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 
+  /** A text of so many characters is not copied into the buffer. */
+  private static final int HUGE_TEXT = 1 << 22;
+
+  private static final int PIECE_CHARACTERS = 1 << 16;
+
+  /** A text that belongs before this position of the buffer. */
+  private record HugeText(int position, String text) {}
+
+  private final List<HugeText> hugeTexts = new ArrayList<>(0);
+  private long hugeBytes;
   private final Object2IntOpenHashMap<String> names = new Object2IntOpenHashMap<>();
   private final IdentityHashMap<Geometry, Integer> geometries = new IdentityHashMap<>();
   private ByteBuffer buffer = ByteBuffer.allocate(256).order(ByteOrder.LITTLE_ENDIAN);
@@ -26,9 +38,7 @@ final class ByteSink {
   ByteBuffer reserve(long bytes) {
     if (bytes > buffer.remaining()) {
       long needed = buffer.position() + bytes;
-      if (needed > MAX_BYTES) {
-        throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB");
-      }
+      checkLength(needed + hugeBytes);
       // Without some slack, the first byte after a huge value would double the buffer.
       int capacity =
           (int) Math.min(Math.max(2L * buffer.capacity(), needed + needed / 16), MAX_BYTES);
@@ -36,6 +46,10 @@ final class ByteSink {
       buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }
     return buffer;
+  }
+
+  private static void checkLength(long bytes) {
+    if (bytes > MAX_BYTES) { throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB"); }
   }
 
   /** Seven bits a byte, least significant first. */
@@ -66,7 +80,24 @@ final class ByteSink {
   }
 
   void writeText(String text) {
-    writeBytes(text.getBytes(UTF_8));
+    if (text.length() < HUGE_TEXT) {
+      writeBytes(text.getBytes(UTF_8));
+      return;
+    }
+    long before = hugeBytes;
+    encodeInPieces(text, piece -> hugeBytes += piece.length);
+    writeUnsigned(hugeBytes - before);
+    hugeTexts.add(new HugeText(buffer.position(), text));
+  }
+
+  private static void encodeInPieces(String text, Consumer<byte[]> out) {
+    for (int from = 0, to; from < text.length(); from = to) {
+      to = Math.min(text.length(), from + PIECE_CHARACTERS);
+      if (to < text.length() && Character.isHighSurrogate(text.charAt(to - 1))) {
+        to--;
+      }
+      out.accept(text.substring(from, to).getBytes(UTF_8));
+    }
   }
 
   /** Text that is likely to recur, such as a worker's name: spelled out once per message. */
@@ -88,6 +119,15 @@ final class ByteSink {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+    checkLength(buffer.position() + hugeBytes);
+    HeapGuard.require(hugeBytes);
+    ByteBuffer message = ByteBuffer.allocate((int) (buffer.position() + hugeBytes));
+    int copied = 0;
+    for (HugeText huge : hugeTexts) {
+      message.put(buffer.array(), copied, huge.position - copied);
+      copied = huge.position;
+      encodeInPieces(huge.text, message::put);
+    }
+    return message.put(buffer.array(), copied, buffer.position() - copied).array();
   }
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.data.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -13,5 +16,20 @@ class ByteSinkTest {
     sink.writeUnsigned(1);
 
     assertThat(sink.reserve(0).capacity()).isLessThan(1_100_000);
+  }
+
+
+  @Test
+  void testHugeTextGoesStraightIntoTheMessage() {
+    String text = "a\u00e9\u20ac\ud83d\udc26\ud83d".repeat(1 << 20);
+    ByteSink sink = new ByteSink();
+    List<String> written = List.of("first", text, text, "last");
+    written.forEach(sink::writeText);
+
+    assertThat(sink.reserve(0).capacity()).isLessThan(1000);
+    ByteSource source = new ByteSource(sink.toBytes());
+    for (String each : written) {
+      assertThat(Arrays.mismatch(source.readBytes(), each.getBytes(UTF_8))).isEqualTo(-1);
+    }
   }
 }
