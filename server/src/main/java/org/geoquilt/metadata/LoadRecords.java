@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
@@ -238,6 +241,34 @@ public final class LoadRecords {
     long firstOpenId = leases.firstOpenId();
     trimmer.dropLabelledBefore(version);
     archive.forgetBefore(version, firstOpenId);
+  }
+
+  /**
+   * Forgets each of these labels whose load is older than the snapshot, and has no table left in
+   * it. A producer goes with its last load.
+   */
+  public void forgetWithoutTables(Set<String> labels, Snapshot snapshot) {
+    Namespace namespace = snapshot.namespace();
+    boolean isEmpty =
+        namespace.tables().stream()
+            .noneMatch(table -> table.storesRows() && !namespace.isTemporary(table));
+    Predicate<LoadRecord> isLost =
+        load ->
+            load.label() != null
+                && labels.contains(load.label())
+                && load.version() <= snapshot.version()
+                && (load.tables().isEmpty()
+                    ? isEmpty
+                    : load.tables().stream().allMatch(oid -> namespace.table(oid).isEmpty()));
+    CatalogEntries.retryUntil(entries::catchUp);
+    trimmer.archiveNow(
+        recent().stream().filter(isLost).map(LoadRecord::version).distinct().toList());
+    archive.forget(labels, load -> isLost.test(committed(load)));
+    labels.stream()
+        .flatMap(label -> ProducerLabel.parse(label).stream())
+        .map(ProducerLabel::producer)
+        .distinct()
+        .forEach(producer -> producers.forgetIf(producer, load -> isLost.test(committed(load))));
   }
 
   /** See {@link LoadTrimmer#keepLast}. */

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -83,6 +84,16 @@ final class LoadTrimmer {
     if (labels >= Math.min(count, ARCHIVED_TOGETHER)) {
       archive(withLabels);
     }
+  }
+
+  /** Archives the labels of these versions at once, and deletes their records. */
+  void archiveNow(List<Long> versions) {
+    CatalogEntries.retryUntil(
+        () -> {
+          archive(
+              Lists.transform(LoadRecords.read(entries, versions), CatalogProto.Load::getVersion));
+          return LoadRecords.read(entries, versions).isEmpty();
+        });
   }
 
   /** If another writer comes between, the records stay where they are until the next trimming. */

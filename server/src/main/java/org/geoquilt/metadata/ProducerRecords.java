@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -211,5 +212,19 @@ public final class ProducerRecords {
         .value(path, CatalogProto.Load.parser())
         .filter(now -> now.equals(last) || labelOf(now).number() > labelOf(last).number())
         .isEmpty();
+  }
+
+  /** Forgets a producer if its last load meets the condition. */
+  void forgetIf(String producer, Predicate<CatalogProto.Load> condition) {
+    String path = path(producer);
+    CatalogEntries.retryUntil(
+        () ->
+            entries
+                .read(path, CatalogProto.Load.parser())
+                .filter(last -> archive.committed(last.value()).filter(condition).isPresent())
+                .map(
+                    last ->
+                        entries.apply(List.of(new StoreOperation.Delete(path, last.revision()))))
+                .orElse(true));
   }
 }

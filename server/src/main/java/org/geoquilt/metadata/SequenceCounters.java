@@ -305,21 +305,30 @@ public final class SequenceCounters {
     }
 
     /** Returns the counter's entry once the sequence has come to a position. */
-    private CatalogProto.SequenceCounter having(CatalogProto.SequenceCounter stored, SequencePosition reached) {
+    private CatalogProto.SequenceCounter having(
+        CatalogProto.SequenceCounter stored, SequencePosition reached) {
       long last = reached.last();
       if (!reached.called()) {
         return stored;
       } else if (!sequence.options().ascends()) {
-        return stored.toBuilder().setFurthestDown(stored.hasFurthestDown() ? Math.min(last, stored.getFurthestDown()) : last).build();
+        return stored.toBuilder()
+            .setFurthestDown(
+                stored.hasFurthestDown() ? Math.min(last, stored.getFurthestDown()) : last)
+            .build();
       }
-      return last > 0 ? stored : stored.toBuilder().setFurthestUp(stored.hasFurthestUp() ? Math.max(last, stored.getFurthestUp()) : last).build();
+      return last > 0
+          ? stored
+          : stored.toBuilder()
+              .setFurthestUp(stored.hasFurthestUp() ? Math.max(last, stored.getFurthestUp()) : last)
+              .build();
     }
 
     private boolean write(
         SequencePosition position, long reached, CatalogProto.SequenceCounter ofOrigin) {
       long mark = Math.max(mark(), reached);
       if (!sequence.wasRestarted()) {
-        return entries.apply(List.of(counter.replacedBy(mark, Optional.of(position), having(ofOrigin, position))));
+        return entries.apply(
+            List.of(counter.replacedBy(mark, Optional.of(position), having(ofOrigin, position))));
       }
       // The first position stays as it is, since the restart may yet be rolled back.
       return entries.apply(

@@ -75,10 +75,10 @@ class RestoredCountersTest {
         .containsExactly("2");
   }
 
-
   @ParameterizedTest
   @CsvSource({"INCREMENT 1, 7, 8", "INCREMENT -1, -7, -8", "MINVALUE -100, -99, -98"})
-  void testNumbersOfAnExpiredRestartAreNotGivenAgain(String options, int given, String next) throws SQLException {
+  void testNumbersOfAnExpiredRestartAreNotGivenAgain(String options, int given, String next)
+      throws SQLException {
     history.commit(
         "DROP TABLE IF EXISTS t",
         "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (" + options + "))",
@@ -91,6 +91,7 @@ class RestoredCountersTest {
         "CALL system.restore_table('t', 's')",
         "CALL system.release_snapshot('s')");
 
-    assertThat(history.admin().run("INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly(next);
+    assertThat(history.admin().run("INSERT INTO t DEFAULT VALUES RETURNING id"))
+        .containsExactly(next);
   }
 }

@@ -61,6 +61,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables, nextFile) : Map.of();
     Manifest manifest =
         new Manifest(
+            LaterLoads.identityOf(connection),
             snapshot,
             taken,
             definitions,
@@ -95,6 +96,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
       snapshots.put(
           name,
           new Manifest(
+              "",
               Long.parseLong(named.get(1)),
               named.get(2),
               definitions,

@@ -107,10 +107,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.setAutoCommit(true);
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
+    boolean hadNoTables = before.stream().noneMatch(Manifest.Definition::isPlainTable);
     // A user whom a cluster in use lacks was probably dropped, and a snapshot needs only an owner.
-    boolean allowsLogins =
-        selection.snapshot().isEmpty()
-            || before.stream().noneMatch(Manifest.Definition::isPlainTable);
+    boolean allowsLogins = selection.snapshot().isEmpty() || hadNoTables;
     List<String> ofRoles =
         new SavedRoles(connection, manifest.definitions(), allowsLogins).restore();
 
@@ -128,10 +127,10 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
-    SavedLabel.restoreAll(connection, manifest.labels());
     if (selection.equals(RestoreSelection.EVERYTHING)) {
-      SavedLabel.remarkOnLaterLoads(connection, manifest.labels()).ifPresent(said::add);
+      said.addAll(new LaterLoads(connection, manifest).takeBack(hadNoTables));
     }
+    SavedLabel.restoreAll(connection, manifest.labels());
     manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));

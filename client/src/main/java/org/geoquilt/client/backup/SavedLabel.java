@@ -2,7 +2,6 @@ package org.geoquilt.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,8 +28,8 @@ import org.geoquilt.data.format.Quoting;
  */
 public record SavedLabel(
     String label, String rows, String user, String digest, String tables, boolean plain) {
-  private static final int LABELS_A_CALL = 5000;
-  private static final int LABELS_IN_A_REMARK = 10;
+  static final int LABELS_A_CALL = 5000;
+
   private static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
 
   /** Returns the labels of the loads that this version of the catalog shows. */
@@ -85,22 +83,28 @@ public record SavedLabel(
 
   /**
    * Returns where each producer stands, which is saved without rows. Its loads stay on record after
-   * it is forgotten, so they tell only its user, whom release 0.3.0 did not save with the position.
+   * it is forgotten, so they tell only its tables and its user, whom release 0.3.0 did not save
+   * with the position.
    */
   private static List<SavedLabel> positionsAmong(List<SavedLabel> numbered) {
-    Map<String, String> users = new HashMap<>();
+    Map<String, SavedLabel> loads = new HashMap<>();
     numbered.stream()
         .filter(each -> !each.rows.isEmpty())
-        .forEach(each -> users.put(each.label, each.user));
+        .forEach(each -> loads.put(each.label, each));
     return Stream.concat(
             numbered.stream().filter(each -> each.rows.isEmpty() && !each.plain),
             unbrokenRuns(numbered))
         .map(
-            each ->
-                each.user.isEmpty()
-                    ? new SavedLabel(
-                        each.label, "", users.getOrDefault(each.label, ""), "", "{}", false)
-                    : each)
+            each -> {
+              SavedLabel last = loads.getOrDefault(each.label, each);
+              return new SavedLabel(
+                  each.label,
+                  each.rows,
+                  each.user.isEmpty() ? last.user : each.user,
+                  each.digest,
+                  last.tables,
+                  false);
+            })
         .toList();
   }
 
@@ -130,27 +134,6 @@ public record SavedLabel(
                 .collect(Collectors.joining(", ", "CALL " + procedure + "(", ")")));
       }
     }
-  }
-
-  /**
-   * Returns a remark if the cluster has labels that the backup lacks, of loads whose tables are all
-   * gone. A label loads only once, so those loads would be refused if they were sent again.
-   */
-  static Optional<String> remarkOnLaterLoads(Connection connection, List<SavedLabel> saved)
-      throws SQLException {
-    Set<String> known = Set.copyOf(Lists.transform(saved, SavedLabel::label));
-    List<String> later =
-        TextResults.values(
-                connection,
-                "SELECT label FROM system.loads WHERE label <> '' AND cardinality(tables) = 0 ORDER BY version")
-            .stream()
-            .filter(label -> !known.contains(label))
-            .toList();
-    return Optional.of(
-            "Warning: the backup lacks %d labelled loads whose tables are gone. Their labels stay committed, so send them again under new ones: %s"
-                .formatted(
-                    later.size(), String.join(", ", Iterables.limit(later, LABELS_IN_A_REMARK))))
-        .filter(_ -> !later.isEmpty());
   }
 
   /** Formats 1 and 2 have only the label's text. A load without a user is of release 0.1. */

@@ -1,7 +1,5 @@
 package org.geoquilt.data.codec;
 
-import java.util.function.Consumer;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -9,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -49,7 +49,9 @@ final class ByteSink {
   }
 
   private static void checkLength(long bytes) {
-    if (bytes > MAX_BYTES) { throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB"); }
+    if (bytes > MAX_BYTES) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a message would exceed 1 GiB");
+    }
   }
 
   /** Seven bits a byte, least significant first. */

@@ -1,10 +1,10 @@
 package org.geoquilt.data.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Checks how much of the heap a message takes while it is written. */
@@ -17,7 +17,6 @@ class ByteSinkTest {
 
     assertThat(sink.reserve(0).capacity()).isLessThan(1_100_000);
   }
-
 
   @Test
   void testHugeTextGoesStraightIntoTheMessage() {

@@ -1,7 +1,5 @@
 package org.geoquilt.storage.format;
 
-import org.geoquilt.error.SqlState;
-import org.geoquilt.error.SqlException;
 import static com.google.common.base.Preconditions.checkState;
 import static org.geoquilt.storage.format.Blocks.FLOAT;
 import static org.geoquilt.storage.format.Blocks.LONG;
@@ -33,6 +31,8 @@ import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
@@ -136,7 +136,8 @@ public final class SegmentFile implements Segment {
     if (column >= columns.length) {
       throw new SqlException(
           SqlState.NOT_IN_PREREQUISITE_STATE,
-          "some rows were stored without column %d of their table, and its default is lost".formatted(column + 1),
+          "some rows were stored without column %d of their table, and its default is lost"
+              .formatted(column + 1),
           "Release 0.3 lost it after system.append. The other columns can be read. Drop this one, or bring back an earlier version with system.restore_table.",
           null);
     }

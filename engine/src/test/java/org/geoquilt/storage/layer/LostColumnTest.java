@@ -1,7 +1,5 @@
 package org.geoquilt.storage.layer;
 
-import org.geoquilt.error.SqlState;
-import org.geoquilt.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.storage.AddedColumn;
@@ -104,7 +104,10 @@ class LostColumnTest implements CatalogView {
     ChangeLog narrow = load(first, 12, 2L);
     merge(narrow);
 
-    assertThatThrownBy(() -> secondColumn(narrow)).isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.NOT_IN_PREREQUISITE_STATE));
+    assertThatThrownBy(() -> secondColumn(narrow))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.state()).isEqualTo(SqlState.NOT_IN_PREREQUISITE_STATE));
   }
 
   @ParameterizedTest
