@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** Hidden integer keys that are computed from a place still order the rows. So do the keys under a `LIMIT` or a window function without `ORDER BY` inside the query.
+What it left open was [mended later](groups-can-follow-hidden-places.md).

@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,11 +74,44 @@ class HiddenOrderTest extends RightsFixture {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"rounded | 12 | GROUP BY ST_X(geom)::int", "first | 5 | GROUP BY geom LIMIT 5"})
-  @KnownBug(name = "groups-can-follow-hidden-places", failsWith = "but was")
+      value = {
+        "rounded | 12 | GROUP BY ST_X(geom)::int",
+        "first | 5 | GROUP BY geom LIMIT 5",
+        "rolled | 5 | GROUP BY ROLLUP (geom) HAVING count(*) = 1 LIMIT 5"
+      })
   void testGroupsDoNotFollowHiddenPlaces(String name, int rows, String grouping)
       throws SQLException {
     orderDoesNotDependOnHiddenPlaces(
         name, rows, "CREATE TABLE $ AS SELECT min(id) AS id, 0 AS n FROM $_all " + grouping);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          windowed  | 12 | CREATE VIEW $ AS SELECT min(id) AS id, row_number() OVER () AS n FROM $_all GROUP BY geom
+          derived   |  5 | CREATE VIEW $ AS SELECT min(id) AS id, 0 AS n FROM (SELECT id, max(ST_X(geom))::int AS x FROM $_all GROUP BY id) g GROUP BY x LIMIT 5
+          gathered  | 12 | CREATE VIEW $ AS SELECT unnest(array_agg(id)) AS id, 0 AS n FROM (SELECT DISTINCT geom, id FROM $_all) d
+          either    |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT geom, id FROM $_all UNION SELECT geom, id FROM $_all LIMIT 5) u
+          common    |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT geom, id FROM $_all INTERSECT ALL SELECT geom, id FROM $_all LIMIT 5) u
+          remaining |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT ST_X(geom)::int, id FROM $_all EXCEPT SELECT ST_X(geom)::int, id FROM $_all WHERE id > 5) u
+          valued    |  2 | CREATE TABLE $ (id int, n serial); INSERT INTO $ VALUES ((SELECT id FROM $_all LIMIT 1)), ((SELECT id FROM $_all OFFSET 1 LIMIT 1))
+          assigned  |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT min(id) FROM $_all GROUP BY geom LIMIT 1)
+          counted   | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS WITH w AS (SELECT min(id) AS id, nextval('$_n') AS n FROM $_all GROUP BY geom) TABLE w
+          """)
+  void testNothingWithinAQueryPicksRowsByTheirPlaces(String name, int rows, String script)
+      throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(name, rows, script);
+  }
+
+  @Test
+  void testStoredGroupsStillComeByKeysThatAreNoPlaces() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE fixes AS SELECT 4 - id AS day, ST_Point(id, 0) AS geom FROM generate_series(1, 3) id;
+        CREATE TABLE days AS SELECT array_agg(day) FROM (SELECT day FROM fixes GROUP BY day, geom) g""");
+    assertThat(administrator.run("TABLE days")).containsExactly("{1,2,3}");
   }
 }

@@ -41,7 +41,8 @@ record AggregateTranslator(RowScope row) {
             .toList();
     // Each grouping set reads the input for itself.
     boolean readsTwice = node.written().size() > 1;
-    OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written);
+    boolean discreet = ordered && relations.discreet() && node.getGroupCount() > 0;
+    OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written, discreet);
     if (readsTwice && !Determinism.isDeterministic(input.plan())) {
       throw SqlException.unsupported("grouping sets over a function like random()");
     }
@@ -57,6 +58,10 @@ record AggregateTranslator(RowScope row) {
           new AggregateTranslator(row).call(meaning(call), operands, input.order());
       calls.add(relations.repeatable() ? repeatable(typed) : typed);
     }
+    GroupOrder groupOrder = new GroupOrder(input, node.getGroupSet().asList());
+    List<AggregateCall> firstRows =
+        discreet && groupOrder.needsFirstRows() ? groupOrder.firstRows() : List.of();
+    calls.addAll(firstRows);
     List<Plan> sets = new ArrayList<>();
     for (ImmutableBitSet set : node.written()) {
       ImmutableBitSet keys =
@@ -68,10 +73,11 @@ record AggregateTranslator(RowScope row) {
               : groups);
     }
     int width = node.getRowType().getFieldCount();
+    int end = width + firstRows.size();
     List<Integer> order =
         PlanBuilder.concat(
-            PlanBuilder.positions(0, node.getGroupCount()),
-            readsTwice ? List.of(width) : List.of());
+            groupOrder.columns(PlanBuilder.positions(width, end)),
+            readsTwice ? List.of(end) : List.of());
     return new OrderedPlan(
         readsTwice ? new Union(sets) : sets.getFirst(),
         width,
@@ -181,9 +187,13 @@ record AggregateTranslator(RowScope row) {
   private static OrderedPlan input(
       RelationTranslator relations,
       GroupingSets node,
-      List<org.apache.calcite.rel.core.AggregateCall> calls) {
+      List<org.apache.calcite.rel.core.AggregateCall> calls,
+      boolean needsOrder) {
     boolean ordered =
-        calls.stream().map(AggregateTranslator::meaning).anyMatch(AggregateTranslator::seesOrder);
+        needsOrder
+            || calls.stream()
+                .map(AggregateTranslator::meaning)
+                .anyMatch(AggregateTranslator::seesOrder);
     if (!(node.getInput() instanceof LogicalProject project) || ValuesTranslator.isOne(project)) {
       return relations.translate(node.getInput(), ordered);
     }
@@ -248,6 +258,7 @@ record AggregateTranslator(RowScope row) {
               ? present.next()
               : absent(call.getArgList(), keys));
     }
+    present.forEachRemaining(columns::add);
     return PlanBuilder.project(groups, columns);
   }
 

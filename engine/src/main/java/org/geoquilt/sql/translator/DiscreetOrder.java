@@ -15,8 +15,8 @@ import org.geoquilt.plan.SortKey;
 
 /**
  * An order that tells nothing of hidden places. The logical order will do as far as it goes by row
- * ids, or by what ORDER BY asks for. But groups come by their keys, which may be such places. From
- * such a key on, rows are ordered by what they show.
+ * ids, or by what ORDER BY asks for. But a window's partitions and a grouping's plain keys may be
+ * hidden columns that hold places. From such a key on, rows are ordered by what they show.
  */
 final class DiscreetOrder {
   private DiscreetOrder() {}

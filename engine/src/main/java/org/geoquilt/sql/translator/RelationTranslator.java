@@ -38,16 +38,25 @@ import org.geoquilt.sql.tree.TableName;
  * @param captured how to refer to the values that it reads from the enclosing query
  * @param repeatable whether the plan may run twice and must give the same rows, so that no LIMIT
  *     may take whichever rows arrive first
+ * @param discreet whether the logical order must tell no place; see {@link GroupOrder}
  */
 public record RelationTranslator(
     Bindings bindings,
     List<Expr> captured,
     boolean repeatable,
+    boolean discreet,
     NameCollation collation,
     ArrayBounds bounds) {
-  /** For a whole statement. */
+  /** For a whole statement. Which rows a change picks, and what it stores, must tell no place. */
   public RelationTranslator(Bindings bindings) {
-    this(bindings, List.of(), false, new NameCollation(bindings), new ArrayBounds(bindings));
+    boolean changes = bindings.recheckMarks().isPresent();
+    this(
+        bindings,
+        List.of(),
+        changes,
+        changes,
+        new NameCollation(bindings),
+        new ArrayBounds(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -74,18 +83,15 @@ public record RelationTranslator(
               .toList());
     }
     return sorted
-        ? SortTranslator.inLogicalOrder(repeatableIf(true), node)
+        ? SortTranslator.inLogicalOrder(discreetly(), node)
         : translate(node, false).plan();
   }
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */
   public Plan converted(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
-    Plan rows =
-        ValuesTranslator.isOne(node)
-            ? values((LogicalProject) node).converted(conversion)
-            : convert(untyped(node), conversion);
-    if (bindings.mustHideOrderOf(rows) && !ValuesTranslator.isOne(node)) {
-      rows = convert(untyped(node, true), conversion);
+    Plan rows = convertedRows(node, conversion);
+    if (bindings.mustHideOrderOf(rows)) {
+      rows = discreetly().convertedRows(node, conversion);
     }
     List<Type> types = rows.types();
     for (int column = 0; column < node.getRowType().getFieldCount(); column++) {
@@ -99,6 +105,12 @@ public record RelationTranslator(
     return new ValuesTranslator(
             rows.stream().map(row -> new Project(Values.ONE_EMPTY_ROW, row)).toList())
         .converted(conversion);
+  }
+
+  private Plan convertedRows(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
+    return ValuesTranslator.isOne(node)
+        ? values((LogicalProject) node).converted(conversion)
+        : convert(untyped(node, discreet), conversion);
   }
 
   /** Whether a column of a {@link #result} has the collation "C", if its type has any. */
@@ -150,7 +162,7 @@ public record RelationTranslator(
 
   /** For a subquery, which refers in this way to the values that it reads. */
   RelationTranslator capturing(List<Expr> references) {
-    return new RelationTranslator(bindings, references, repeatable, collation, bounds);
+    return new RelationTranslator(bindings, references, repeatable, discreet, collation, bounds);
   }
 
   /** The same, given those values as this operator has them. */
@@ -159,19 +171,21 @@ public record RelationTranslator(
         bindings,
         references,
         repeatable,
+        discreet,
         collation.capturing(values),
         bounds.capturing(collation.operator(), values));
   }
 
   /** For the expressions of this operator. */
   RelationTranslator at(RelNode node) {
-    return new RelationTranslator(bindings, captured, repeatable, collation.at(node), bounds);
+    return new RelationTranslator(
+        bindings, captured, repeatable, discreet, collation.at(node), bounds);
   }
 
   /** For a view's query, which has no name of this statement in scope. */
   RelationTranslator inView(Bindings view) {
     return new RelationTranslator(
-        view, List.of(), repeatable, collation.inView(view), bounds.inView(view));
+        view, List.of(), repeatable, discreet, collation.inView(view), bounds.inView(view));
   }
 
   /** Values of this query's row, for a subquery to read. */
@@ -180,7 +194,13 @@ public record RelationTranslator(
   }
 
   RelationTranslator repeatableIf(boolean runsTwice) {
-    return new RelationTranslator(bindings, captured, repeatable || runsTwice, collation, bounds);
+    return new RelationTranslator(
+        bindings, captured, repeatable || runsTwice, discreet, collation, bounds);
+  }
+
+  /** For a query in which nothing may pick or number rows by their places. */
+  RelationTranslator discreetly() {
+    return new RelationTranslator(bindings, captured, true, true, collation, bounds);
   }
 
   OrderedPlan typed(RelNode node, boolean ordered) {

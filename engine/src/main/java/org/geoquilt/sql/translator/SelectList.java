@@ -29,7 +29,7 @@ record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean
     if (relations.captured().isEmpty()
         && callsSequences(project)
         && relations.bindings().mayFollowPlaces(input.plan())) {
-      OrderedPlan keyed = relations.typed(project.getInput(), true);
+      OrderedPlan keyed = relations.discreetly().typed(project.getInput(), true);
       input =
           keyed.order().isEmpty()
               ? keyed

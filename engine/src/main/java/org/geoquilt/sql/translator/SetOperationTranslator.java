@@ -12,6 +12,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -32,8 +33,9 @@ final class SetOperationTranslator {
           "each " + node.kind.name() + " query must have the same number of columns");
     }
     boolean appends = node.kind == SqlKind.UNION && node.all;
-    OrderedPlan first = relations.translate(node.getInput(0), ordered && appends);
-    OrderedPlan second = relations.translate(node.getInput(1), ordered && appends);
+    boolean seesOrder = ordered && (appends || relations.discreet());
+    OrderedPlan first = relations.translate(node.getInput(0), seesOrder);
+    OrderedPlan second = relations.translate(node.getInput(1), seesOrder);
     List<Type> types = new ArrayList<>();
     for (int i = 0; i < first.width(); i++) {
       List<Type> both = List.of(first.plan().types().get(i), second.plan().types().get(i));
@@ -45,10 +47,17 @@ final class SetOperationTranslator {
         (i, value) -> i < types.size() ? relations.bindings().coerce(value, types.get(i)) : value;
     Plan left = RelationTranslator.convert(first.plan(), conversion);
     Plan right = RelationTranslator.convert(second.plan(), conversion);
-    if (ordered && appends) {
-      return appended(first.with(left), second.with(right));
-    }
     List<Integer> columns = PlanBuilder.positions(0, types.size());
+    if (seesOrder) {
+      OrderedPlan both = appended(first.with(left), second.with(right));
+      if (appends) {
+        return both;
+      } else if (new GroupOrder(both, columns).needsFirstRows()) {
+        return byFirstRows(node, both);
+      }
+      left = PlanBuilder.project(left, first.with(left).columns());
+      right = PlanBuilder.project(right, second.with(right).columns());
+    }
     Plan rows = combined(node, left, right, columns);
     return OrderedPlan.project(
         rows,
@@ -77,6 +86,31 @@ final class SetOperationTranslator {
     PlanBuilder.concat(first.order(), second.order())
         .forEach(key -> order.add(key.on(first.width() + order.size())));
     return new OrderedPlan(new Union(branches), first.width(), order);
+  }
+
+  /** Combines two sides that have been {@link #appended}, in their {@link GroupOrder}. */
+  private static OrderedPlan byFirstRows(SetOp node, OrderedPlan both) {
+    int side = both.width();
+    Plan rows =
+        node.all
+            ? PlanBuilder.numbered(
+                both.plan(), PlanBuilder.positions(0, side + 1), List.of(), both.order())
+            : both.plan();
+    List<Integer> keys =
+        PlanBuilder.concat(
+            PlanBuilder.positions(0, side),
+            node.all ? List.of(PlanBuilder.width(rows) - 1) : List.of());
+    GroupOrder order = new GroupOrder(both.with(rows), keys);
+    List<AggregateCall> firstRows = order.firstRows();
+    Plan groups =
+        node.kind == SqlKind.UNION
+            ? new Aggregate(rows, keys, firstRows)
+            : bySides(rows, keys, side, node.kind == SqlKind.INTERSECT, firstRows);
+    int end = PlanBuilder.width(groups);
+    return OrderedPlan.project(
+        groups,
+        PlanBuilder.columns(groups).subList(0, side),
+        SortKey.ascending(order.columns(PlanBuilder.positions(end - firstRows.size(), end))));
   }
 
   /** The columns; then for INTERSECT ALL and EXCEPT ALL the number of the row's copy. */
@@ -123,13 +157,17 @@ final class SetOperationTranslator {
             List.of(
                 PlanBuilder.append(left, List.of(PlanBuilder.bigint(0))),
                 PlanBuilder.append(right, List.of(PlanBuilder.bigint(1)))));
-    Plan groups =
-        new Aggregate(
-            tagged,
-            PlanBuilder.positions(0, width),
-            List.of(
-                PlanBuilder.call("min", Type.BIGINT, width),
-                PlanBuilder.call("max", Type.BIGINT, width)));
+    return bySides(tagged, PlanBuilder.positions(0, width), width, shared, List.of());
+  }
+
+  /** The same for the rows of both, given the column that is 0 on the left and 1 on the right. */
+  private static Plan bySides(
+      Plan rows, List<Integer> keys, int side, boolean shared, List<AggregateCall> more) {
+    int width = keys.size();
+    List<AggregateCall> sides =
+        List.of(
+            PlanBuilder.call("min", Type.BIGINT, side), PlanBuilder.call("max", Type.BIGINT, side));
+    Plan groups = new Aggregate(rows, keys, PlanBuilder.concat(sides, more));
     List<Expr> columns = PlanBuilder.columns(groups);
     return new Filter(
         groups,

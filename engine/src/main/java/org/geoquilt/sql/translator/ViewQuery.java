@@ -58,7 +58,7 @@ public record ViewQuery(
       case ROWS -> rows.with(Fence.securityBarrier(rows.plan(), List.of()));
       case ROWS_AND_ORDER -> {
         // A LIMIT in the view must not take the rows that come first by place either.
-        OrderedPlan keyed = rows(user.repeatableIf(true), true);
+        OrderedPlan keyed = rows(user.discreetly(), true);
         List<SortKey> order = DiscreetOrder.of(keyed, root, bindings);
         yield OrderedPlan.project(
             Fence.securityBarrier(keyed.plan(), order),
