@@ -26,7 +26,7 @@ final class AdmissionQueue {
   /** A query that has run this long frees its place, so that long ones hold up no short ones. */
   static final Duration PLACE_LEASE = Duration.ofSeconds(2);
 
-  /** This leaves a query 10 s to run, of the 90 s within which it should be answered. */
+  /** A new query that would likely wait longer is refused. This leaves it 10 s of its 90 to run. */
   static final Duration LONGEST_WAIT = Duration.ofSeconds(80);
 
   /** A shorter wait may be a passing stall, and says too little about a queue's pace. */
@@ -37,7 +37,7 @@ final class AdmissionQueue {
 
   private static final int LARGE_PER_BUDGET = 128;
 
-  private record Waiter(Thread thread, long arrived, long admittedBefore, int queuedBefore) {}
+  private record Waiter(Thread thread, long arrived, long admittedBefore) {}
 
   private static final class UserQueue {
     final Set<GatewayScope> running = new HashSet<>();
@@ -72,36 +72,23 @@ final class AdmissionQueue {
     return user != null && user.queued.containsKey(query);
   }
 
-  /** Admits, queues or refuses the current thread's query. The thread is unparked at its turn. */
+  /**
+   * Admits, queues or refuses the current thread's query. The thread is unparked at its turn. Only
+   * this refuses, and only a query that has never been let in.
+   */
   void add(GatewayScope query, long now) {
     UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
-    if (!user.queued.isEmpty()
-        && user.queued.size() * nanosPerTurn(user, user.queued.firstEntry().getValue(), now)
-            > LONGEST_WAIT.toNanos()) {
+    if (!query.wasAdmitted() && expectedWaitNanos(user, now) > LONGEST_WAIT.toNanos()) {
       throw overloaded(query, user);
     }
-    user.queued.put(
-        query, new Waiter(Thread.currentThread(), now, user.admitted, user.queued.size()));
+    user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
     admitAll(now);
   }
 
-  /**
-   * Looks for a free place on behalf of a queued query, and throws if its turn would come too late.
-   */
+  /** Looks for a free place on behalf of a queued query. */
   void recheck(GatewayScope query, long now) {
-    if (!isQueued(query)) {
-      return;
-    }
-    UserQueue user = users.get(query.principal().user());
-    Waiter waiter = user.queued.get(query);
-    long ahead =
-        Math.clamp(
-            waiter.queuedBefore - (user.admitted - waiter.admittedBefore),
-            0,
-            user.queued.size() - 1L);
-    if (now - waiter.arrived + ahead * nanosPerTurn(user, waiter, now) > LONGEST_WAIT.toNanos()) {
-      throw overloaded(query, user);
-    } else if (user.queued.firstEntry().getKey().equals(query)) {
+    if (isQueued(query)
+        && users.get(query.principal().user()).queued.firstEntry().getKey().equals(query)) {
       admitAll(now);
     }
   }
@@ -117,14 +104,16 @@ final class AdmissionQueue {
     }
   }
 
-  /**
-   * The pace of a user's queue since one of its queries arrived, or 0 if it is too early to say.
-   */
-  private static long nanosPerTurn(UserQueue user, Waiter since, long now) {
-    long waited = now - since.arrived;
+  /** By the queue's pace since its first query arrived, or 0 if it is too early to say. */
+  private static long expectedWaitNanos(UserQueue user, long now) {
+    if (user.queued.isEmpty()) {
+      return 0;
+    }
+    Waiter first = user.queued.firstEntry().getValue();
+    long waited = now - first.arrived;
     return waited < LEAST_EVIDENCE.toNanos()
         ? 0
-        : waited / (user.admitted - since.admittedBefore + 1);
+        : waited / (user.admitted - first.admittedBefore + 1) * user.queued.size();
   }
 
   private void admitAll(long now) {

@@ -58,6 +58,8 @@ public final class GatewayScope extends QueryScope {
   /** Whether any stage was wide. The later ones then keep its place, and do not queue again. */
   private boolean wide;
 
+  private boolean admitted;
+
   private boolean shuffles;
   private boolean finished;
 
@@ -88,6 +90,11 @@ public final class GatewayScope extends QueryScope {
           admission.enter(this, !wide);
           return null;
         });
+    admitted = true;
+  }
+
+  boolean wasAdmitted() {
+    return admitted;
   }
 
   /** Whether it waits for {@link Admission}. For any thread. */

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
@@ -118,8 +120,8 @@ class AdmissionTest {
   }
 
   @Test
-  void testQueriesThatWouldStartTooLateAreRefused() {
-    fillPlaces(AdmissionQueue.PLACES);
+  void testOverloadIsRefusedAtTheDoor() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
     Future<?> first = queued(query("ann"));
     now.set(AdmissionQueue.LONGEST_WAIT.toNanos() * 3 / 4);
     GatewayScope second = query("ann");
@@ -128,23 +130,41 @@ class AdmissionTest {
     assertThatThrownBy(() -> running("ann")).hasMessageContaining("overloaded");
     running("bob");
     now.set(AdmissionQueue.LONGEST_WAIT.toNanos() + 1);
-    assertThatThrownBy(first::get).hasMessageContaining("overloaded");
+    assertStillWaits(first);
+    running.getFirst().leaveAdmission();
+    first.get();
     assertThat(second.isQueued()).isTrue();
     second.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended"));
   }
 
+  private static void assertStillWaits(Future<?> entry) {
+    assertThatThrownBy(() -> entry.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+  }
+
   @Test
-  void testEndOfABurstIsRefusedOnceThePaceIsKnown() {
-    fillPlaces(AdmissionQueue.PLACES);
-    List<GatewayScope> burst = Stream.generate(() -> query("ann")).limit(5).toList();
-    List<Future<?>> entries = burst.stream().<Future<?>>map(AdmissionTest::queued).toList();
+  void testAllOfAQueuedBurstIsAdmitted() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
+    List<Future<?>> entries =
+        Stream.<Future<?>>generate(() -> queued(query("ann"))).limit(5).toList();
+    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() * 10);
+    assertStillWaits(entries.getLast());
+    running.forEach(GatewayScope::leaveAdmission);
+    for (Future<?> entry : entries) {
+      entry.get();
+    }
+  }
 
-    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() / 4);
-
-    assertThatThrownBy(entries.getLast()::get).hasMessageContaining("overloaded");
-    assertThat(burst.subList(0, 4)).allMatch(GatewayScope::isQueued);
-    burst.forEach(
-        query -> query.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended")));
+  @Test
+  void testCursorThatQueuesAgainIsNotRefused() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
+    GatewayScope cursor = running.getFirst();
+    cursor.leaveAdmission();
+    running("ann");
+    var _ = queued(query("ann"));
+    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() * 10);
+    Future<?> entry = queued(cursor);
+    running.subList(1, 3).forEach(GatewayScope::leaveAdmission);
+    entry.get();
   }
 
   @Test
