@@ -21,6 +21,9 @@ public final class MemoryBudget {
   /** And the rest of it is for other users. */
   private static final double SHARE_OF_A_USER = 0.95;
 
+  /** Other queries are to blame for a lack of disk if they hold more than this part of it. */
+  private static final double CROWDING_SHARE = 0.2;
+
   private final Map<String, UserShare> users;
   private final LowMemoryKiller killer;
   private final UserShare user;
@@ -32,6 +35,8 @@ public final class MemoryBudget {
   private final AtomicLong reserved = new AtomicLong();
   private final AtomicLong peak = new AtomicLong();
   private final AtomicLong spilled = new AtomicLong();
+  private final AtomicLong inFiles = new AtomicLong();
+  private volatile boolean crowdedOut;
 
   private MemoryBudget(
       MemoryBudget node,
@@ -142,12 +147,25 @@ public final class MemoryBudget {
 
   /** An empty file, for what does not fit. The caller closes it. */
   public ScratchFile newScratchFile() {
-    return new ScratchFile(
-        spillDirectory,
-        bytes -> {
-          user.resizeFiles(bytes, quota, spillDirectory);
-          spilled.addAndGet(Math.max(0, bytes));
-        });
+    return new ScratchFile(spillDirectory, this::resizeFiles);
+  }
+
+  void resizeFiles(long bytes) {
+    try {
+      user.resizeFiles(bytes, quota, spillDirectory);
+    } catch (SqlException noRoom) {
+      crowdedOut = inFiles.get() < user.fileBytes() * (1 - CROWDING_SHARE);
+      throw noRoom;
+    }
+    inFiles.addAndGet(bytes);
+    spilled.addAndGet(Math.max(0, bytes));
+  }
+
+  /**
+   * Whether the user's other queries held much of the room when a scratch file was last refused.
+   */
+  public boolean wasCrowdedOut() {
+    return crowdedOut;
   }
 
   /** One for the node's cache, which outlives the query and is no user's. */

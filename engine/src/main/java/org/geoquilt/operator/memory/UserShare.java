@@ -29,6 +29,10 @@ final class UserShare {
     return memory.get();
   }
 
+  long fileBytes() {
+    return temporary.get();
+  }
+
   void giveBack(long bytes) {
     memory.addAndGet(-bytes);
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.memory;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -42,5 +43,20 @@ class UserShareTest {
       }
       second.append(entry);
     }
+  }
+
+  /** The sizes are only announced, and nothing is written. */
+  @Test
+  void testOnlyAQueryBesideOthersFilesIsCrowdedOut() {
+    MemoryBudget node = MemoryBudget.ofNode(100 * MIB, directory);
+    long free = directory.toFile().getUsableSpace();
+    MemoryBudget first = node.forQuery("ann", Quota.UNLIMITED);
+    MemoryBudget second = node.forQuery("ann", Quota.UNLIMITED);
+    first.resizeFiles(free / 10);
+    assertThatThrownBy(() -> first.resizeFiles(10 * free)).hasMessageContaining("half of the free");
+    assertThatThrownBy(() -> second.resizeFiles(10 * free))
+        .hasMessageContaining("half of the free");
+    assertThat(first.wasCrowdedOut()).isFalse();
+    assertThat(second.wasCrowdedOut()).isTrue();
   }
 }

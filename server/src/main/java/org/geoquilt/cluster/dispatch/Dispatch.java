@@ -37,14 +37,6 @@ final class Dispatch implements BatchSource {
   /** The reader is woken when one in so many of the running attempts has ended. */
   private static final int RUNNING_PER_NEWS = 8;
 
-  /** How often all replicas of a key are tried again, after a pause, before the query fails. */
-  private static final int SECOND_CHANCES = 2;
-
-  /** A replica that is merely busy is waited for. Not for ever, as its tasks may wait for ours. */
-  private static final int BUSY_PAUSES = 1200;
-
-  private static final Duration PAUSE = Duration.ofMillis(250);
-
   private static final long BUFFER_AHEAD_BYTES = 1L << 30;
 
   private final QueryScope scope;
@@ -57,21 +49,13 @@ final class Dispatch implements BatchSource {
   private final Backpressure backpressure = new Backpressure(BUFFER_AHEAD_BYTES);
   private final Set<TaskAttempt> running = ConcurrentHashMap.newKeySet();
   private final AttemptNews news = new AttemptNews();
+  private final RetryRounds rounds = new RetryRounds();
   private final ResultStream result;
   private final MemoryReservation planMemory;
   private boolean hasHedged;
 
-  private int chancesLeft = SECOND_CHANCES;
-  private int busyPausesLeft = BUSY_PAUSES;
-  private boolean metBusyReplica;
   private final long started = System.nanoTime();
   private long lastTick = started;
-
-  /**
-   * The last error of a task, for when no replica is left. A 58000 names the tile that is really
-   * lost.
-   */
-  private SqlException taskFailure;
 
   Dispatch(QueryScope scope, TaskTemplate template) {
     this.scope = scope;
@@ -170,6 +154,12 @@ final class Dispatch implements BatchSource {
       lastTick = now;
       hedger.findRedundant().ifPresent(this::withdraw);
       hedger.hedgeStragglers();
+      if (!hedger.isLeftWithHungReplica()) {
+        rounds.endSilence();
+      } else if (rounds.nextBesideSilence(now)) {
+        routing.follow(scope.await(dispatcher.directory()::refreshLayout));
+        routing.clearFailures();
+      }
     }
   }
 
@@ -209,10 +199,14 @@ final class Dispatch implements BatchSource {
         retry(attempt, attempt.ranges, reason);
       }
       case TaskReply.Busy _ -> {
-        metBusyReplica = true;
+        rounds.noteBusy();
         giveUp(attempt);
         crashLimit.afterRefusal(attempt.ranges);
         retry(attempt, attempt.ranges, "it has too many tasks");
+      }
+      case TaskReply.Crowded(String message, String hint) -> {
+        rounds.noteCrowded(new SqlException(SqlState.DISK_FULL, message, hint, null));
+        retry(attempt, attempt.ranges, message);
       }
       case TaskReply.Failed(SqlState state, String message, String hint) -> {
         SqlException error = new SqlException(state, message, hint, null);
@@ -220,7 +214,7 @@ final class Dispatch implements BatchSource {
           attempt.close();
           throw error;
         }
-        taskFailure = error;
+        rounds.noteError(error);
         retry(attempt, attempt.ranges, message);
       }
     }
@@ -292,25 +286,15 @@ final class Dispatch implements BatchSource {
   }
 
   private void pauseOrGiveUp(Division division) {
-    if (taskFailure != null && !metBusyReplica) {
-      throw taskFailure;
-    }
-    if (metBusyReplica && busyPausesLeft-- == 0) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the workers that hold these rows have had too many tasks for minutes",
-          "Run it again when the cluster is less busy.",
-          null);
-    }
-    if (!metBusyReplica && chancesLeft-- == 0) {
-      throw routing.unavailable(division.stranded().getFirst(), scope.tableNames(template));
-    }
+    Duration pause =
+        rounds.next(
+            System.nanoTime(),
+            () -> routing.unavailable(division.stranded().getFirst(), scope.tableNames(template)));
     scope.await(
         () -> {
-          Thread.sleep(PAUSE);
+          Thread.sleep(pause);
           return null;
         });
-    metBusyReplica = false;
     routing.clearFailures();
   }
 

@@ -40,6 +40,7 @@ final class Hedger {
 
   private boolean readsMemo;
   private boolean hasHedged;
+  private boolean leftWithHungReplica;
   private int completed;
   private long slowestAcceptedNanos;
 
@@ -82,6 +83,7 @@ final class Hedger {
    * nothing.
    */
   void hedgeStragglers() {
+    leftWithHungReplica = false;
     ClusterHealth health = peers.health();
     long lateAfter =
         routing.choosesFreely() && !budget.isSpent()
@@ -99,6 +101,11 @@ final class Hedger {
     if (doubtful) {
       judge(health, lateAfter);
     }
+  }
+
+  /** Whether the last search found an attempt that hangs, and no other replica to take its keys. */
+  boolean isLeftWithHungReplica() {
+    return leftWithHungReplica;
   }
 
   /**
@@ -188,12 +195,12 @@ final class Hedger {
               ? Sets.difference(timely, health.isolated())
               : timely;
       if (!hedge(attempt, better, _ -> true) && !health.usable().contains(attempt.worker)) {
-        hedge(
-            attempt,
-            hung.contains(attempt.worker)
-                ? Sets.difference(routing.everyReplica(), hung)
-                : health.usable(),
-            _ -> true);
+        if (hung.contains(attempt.worker)) {
+          leftWithHungReplica |=
+              !hedge(attempt, Sets.difference(routing.everyReplica(), hung), _ -> true);
+        } else {
+          hedge(attempt, health.usable(), _ -> true);
+        }
       }
     }
   }

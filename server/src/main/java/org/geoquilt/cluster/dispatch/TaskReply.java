@@ -40,6 +40,9 @@ public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progre
   /** The worker is sound, but has too many tasks to take another now. */
   public record Busy() implements Outcome {}
 
+  /** The task had no room for its scratch files, because other queries hold much of it for now. */
+  public record Crowded(String message, String hint) implements Outcome {}
+
   /** The task raised an error. */
   public record Failed(SqlState state, String message, String hint) implements Outcome {}
 }

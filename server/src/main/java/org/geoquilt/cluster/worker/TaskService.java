@@ -288,14 +288,24 @@ public final class TaskService {
         && !warmUps.containsKey(task.query())) {
       recent.offer(task.plan(), task.tables(), handle.cpuNanos());
     }
-    SqlState failure = outcome instanceof TaskReply.Failed failed ? failed.state() : null;
-    if (failure == SqlState.DISK_FULL) {
-      // They can be computed again, and those of this query would keep the room for minutes.
-      dispatcher.shuffleFiles().close();
-    } else if (failure == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
-      outcome = new TaskReply.Unable("tasks that wait for its disk hold its memory");
+    if (outcome instanceof TaskReply.Failed failed) {
+      outcome = afterFailure(failed, scope);
     }
     finish(task, scope, call, scope.drainUnsent(), outcome);
+  }
+
+  /** Tells a shortage that others caused from the query's own error, and makes room. */
+  private TaskReply.Outcome afterFailure(TaskReply.Failed failed, WorkerScope scope) {
+    // Shuffle files can be computed again, and those of this query would keep the room for minutes.
+    if (failed.state() == SqlState.DISK_FULL && scope.memory().wasCrowdedOut()) {
+      dispatcher.shuffleFiles().release(scope.queryId());
+      return new TaskReply.Crowded(failed.message(), failed.hint());
+    } else if (failed.state() == SqlState.DISK_FULL) {
+      dispatcher.shuffleFiles().close();
+    } else if (failed.state() == SqlState.OUT_OF_MEMORY && scheduler.isStalled()) {
+      return new TaskReply.Unable("tasks that wait for its disk hold its memory");
+    }
+    return failed;
   }
 
   private void finish(

@@ -1,0 +1,22 @@
+# A query waited for ever for a hung disk, once the other replicas had failed
+
+**Shown by** `faults/short`, several times, and at last in CI on a quiet machine at 1f1b17e1. A large grouping gave no answer in 180 s while one of three disks was frozen, though other such groupings ended.
+
+**Wrong guess.** It had been put down to [starvation](large-query-starves-under-load.md). A trace of the scheduler showed large queries getting their share, and ending within 50 s on a loaded machine.
+
+**Cause.** The same trace had one line that said "one user may take only half of the free space". Two such groupings on two workers need about 2 GB of scratch files on each, and the check's disks have 4 GB.
+One worker refused a task so in three of nine runs. If both do, the task goes to the last resort, which is the hung worker. Hedging then found nobody, since a replica that had failed
+was asked again only once *all* had failed, and a hung one never does. Any passing failure of the two others had the same effect. The log of the run in CI was not kept, so that it had this cause is inferred.
+
+With a dead third worker the query would have got 53100, though it fits by itself. The refusing worker also dropped every other query's shuffle files, which they then had to make again.
+
+**Fix.** `RetryRounds` now holds the rule for asking replicas again, which was spread over `Dispatch`.
+
+- When only a silent replica is left, the others get another round every 2 s. If they gave an error of the query's own, that is thrown after a minute. Silence alone still fails no query.
+- A worker answers `Crowded` if the user's other queries held over a fifth of the room. It drops only the refused query's shuffle files. Such a task is tried again for a minute.
+
+**Test.** `RetryRoundsTest.testReplicasThatFailedAreAskedAgainWhileTheLastOneHangs` hung without the fix. The tests of `Crowded`, there and in `UserShareTest`, do not compile without it. `faults/short` is unchanged.
+
+**Cost.** Two oversized queries side by side, or one beside idle cursors that hold the room, get their 53100 up to a minute later.
+
+**Left.** A stage reads its tasks one after another, and notices a failure only at that task's turn. So one retry can double a stage's time.
