@@ -58,7 +58,7 @@ final class ReadingOptions {
       names = "--encoding",
       paramLabel = "NAME",
       description =
-          "Of CSV, and of a Shapefile without a .cpg, such as LATIN1. Default: PGCLIENTENCODING, or else UTF8.")
+          "Of CSV and Shapefiles, such as LATIN1. Default: what each says, or PGCLIENTENCODING, or else UTF8.")
   String encoding;
 
   /**
@@ -131,6 +131,7 @@ final class ReadingOptions {
             noPartitionKeys,
             layer,
             charset(),
+            encoding == null,
             addColumns,
             values);
     List<InputFile> files = new ArrayList<>();

@@ -103,6 +103,10 @@ final class UpCommand implements Callable<Integer> {
           shape.workerPorts().size(),
           cluster.keys().environmentFile(),
           cluster.keys().describeConsole(shape));
+      if (workers != null && workers < shape.workerPorts().size()) {
+        System.out.println(
+            "The cluster had that many workers already, and --workers never removes any.");
+      }
     }
     return 0;
   }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -30,7 +32,17 @@ class ArchivesAndLaterFilesTest extends FileCases {
 
   static InputOptions options(String layer, Charset encoding, boolean addColumns) {
     return new InputOptions(
-        null, null, null, null, false, false, layer, encoding, addColumns, ValueOptions.DEFAULTS);
+        null,
+        null,
+        null,
+        null,
+        false,
+        false,
+        layer,
+        encoding,
+        false,
+        addColumns,
+        ValueOptions.DEFAULTS);
   }
 
   private Path zip(String... namesAndTexts) throws IOException {
@@ -160,5 +172,36 @@ class ArchivesAndLaterFilesTest extends FileCases {
   void testSingleShapeFitsAColumnOfMultiShapes() throws Exception {
     assertThat(loaded("geom geometry(MultiPoint, 4326)", "x,y\n1,2\n", "ST_AsEWKT(geom)"))
         .containsExactly("SRID=4326;MULTIPOINT(1 2)");
+  }
+
+  @Test
+  void testOnlyTheOptionOverrulesACodePage() throws Exception {
+    ByteBuffer shapes = ByteBuffer.allocate(112).putInt(0, 9994).putInt(100, 1).putInt(104, 2);
+    ByteBuffer rows = ByteBuffer.allocate(67).order(ByteOrder.LITTLE_ENDIAN);
+    rows.putInt(4, 1).putChar(8, (char) 65).putChar(10, (char) 2);
+    rows.put(32, (byte) 'n')
+        .put(43, (byte) 'C')
+        .put(48, (byte) 1)
+        .put(64, new byte[] {13, ' ', (byte) 0xE4});
+    Path file = Files.write(workspace.directory().resolve("a.shp"), shapes.array());
+    Files.write(file.resolveSibling("a.dbf"), rows.array());
+    file("a.cpg", "1252");
+
+    InputOptions cyrillic = options(null, Charset.forName("windows-1251"), false);
+    assertThat(loaded(null, cyrillic, "n", file)).containsExactly("д");
+    InputOptions byVariable =
+        new InputOptions(
+            null,
+            null,
+            null,
+            null,
+            false,
+            false,
+            null,
+            cyrillic.encoding(),
+            true,
+            false,
+            ValueOptions.DEFAULTS);
+    assertThat(loaded(null, byVariable, "n", file)).containsExactly("ä");
   }
 }

@@ -430,4 +430,13 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, PLACE, workspace.export(query, name)))
         .containsExactly("POINT(12 40)");
   }
+
+  @Test
+  void testOwnProjectedCsvLoadsBesideAStaleColumn() throws Exception {
+    Path file =
+        workspace.export("SELECT ST_Point(111319.49, 0, 3857) AS geom, 27700 AS epsg", "a.csv");
+    assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly("POINT(1 0)");
+    assertThat(workspace.csv("SELECT ST_Point(1, 2, 3857), 3857 AS epsg, 'WGS84' AS geodeticdatum"))
+        .containsExactly("SRID=3857;POINT(1 2),3857,WGS84");
+  }
 }

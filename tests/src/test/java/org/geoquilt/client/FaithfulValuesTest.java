@@ -22,7 +22,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Values keep their digits, their letters and their column. */
 class FaithfulValuesTest extends FileCases {
   @ParameterizedTest
-  @CsvSource({"CP932, windows-31j, 檜原村", "cp949, x-windows-949, 똠방", "CP874, x-windows-874, ก–ธ"})
+  @CsvSource({
+    "CP932, windows-31j, 檜原村",
+    "cp949, x-windows-949, 똠방",
+    "CP874, x-windows-874, ก–ธ",
+    "UHC, x-windows-949, 똠방",
+    "KOI8R, KOI8-R, дуб",
+    "EUC_CN, GB2312, 林",
+    "LATIN7, ISO-8859-13, ąž",
+    "28592, ISO-8859-2, łąka",
+    "20866, KOI8-R, дуб",
+    "Windows 1251, windows-1251, дуб",
+    "UTF 8, UTF-8, дуб",
+    "CP65001, UTF-8, дуб",
+    "OEM 866, IBM866, дуб",
+    "LATIN-1, ISO-8859-1, Åby",
+    "54936, GB18030, 林"
+  })
   void testCodePagesAreThoseOfWindows(String name, Charset page, String text) throws Exception {
     Path file = Files.writeString(file(""), "name\n" + text + "\n", page);
     var options = ArchivesAndLaterFilesTest.options(null, TextEncodings.named(name), false);
@@ -281,5 +297,33 @@ class FaithfulValuesTest extends FileCases {
         "(laps->>0)::interval::text, laps->>1, visit->>'n', (visit->'stays'->>0)::interval::text, waits::text";
     assertThat(loaded(null, NO_HINTS, values, resource("nested-durations.parquet")))
         .containsExactly("00:01:30||2|00:00:01.5|{\"1 seconds\":\"0.000002 seconds\"}");
+  }
+
+  @Test
+  void testRecursiveQueryExportsAnExactBox() throws Exception {
+    assertThat(
+            workspace.csv(
+                "WITH RECURSIVE s(n) AS (SELECT 1 UNION SELECT n FROM s) SELECT ST_Extent(ST_Point(1e-20, n)), '?' FROM s"))
+        .containsExactly("\"BOX(1e-20 1,1e-20 1)\",?");
+  }
+
+  @Test
+  void testListsFillArraysAndNanIsNoPlace() throws Exception {
+    assertThat(
+            loaded(
+                "tags text[], counts int[], geom geometry",
+                NO_HINTS,
+                "ST_AsText(geom), tags::text, counts::text",
+                resource("lists.parquet")))
+        .containsExactly("POINT(1 2)|{\"a \\\"b\\\"\",NULL,\"NULL\"}|{1,2}", "|{}|");
+  }
+
+  @Test
+  void testRejectedRowCanBeMendedAndLoaded() throws Exception {
+    String header = "name,lon,lat\n";
+    Workspace.Request request = withRejects(file(header + "ash,1,1\n\"oak, old\",1,500\n"));
+    workspace.run(request);
+    String row = loaded(null, NO_HINTS, "\"row\"", request.rejects()).getFirst();
+    assertThat(loaded(null, header + row.replace("500", "50"), "name")).containsExactly("oak, old");
   }
 }

@@ -94,7 +94,7 @@ class FileLayoutsTest extends FileCases {
     assertRefused(null, text, "--longitude", "--no-geometry");
     InputOptions plain =
         new InputOptions(
-            null, null, null, null, true, false, null, null, false, ValueOptions.DEFAULTS);
+            null, null, null, null, true, false, null, null, false, false, ValueOptions.DEFAULTS);
     assertThat(loaded(null, plain, "*", file(text))).containsExactly("1|2|3|4");
     workspace.load("t", file(text));
     assertThat(select("count(*)")).containsExactly("2");

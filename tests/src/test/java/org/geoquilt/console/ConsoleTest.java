@@ -506,4 +506,13 @@ class ConsoleTest {
     assertThat(text("run?id=2&once=b", "DELETE FROM clicks")).contains("DELETE 1");
     run("DROP TABLE clicks");
   }
+
+  @Test
+  void testDownloadOverrulesAStaleDatum() {
+    assertThat(
+            text(
+                "download?format=csv&" + id(),
+                "SELECT ST_Point(1, 2, 4326) AS g, 'Tokyo' AS geodeticdatum"))
+        .endsWith("\nSRID=4326;POINT(1 2),Tokyo\n");
+  }
 }

@@ -44,6 +44,8 @@ class H3CellsTest {
           (SELECT count(DISTINCT d) || '/' || max(h3_grid_distance(c, d)) FROM h3_grid_disk(c, 2) d) ; 19/2
           h3_compact_cells(ARRAY(SELECT h3_cell_to_children(c, 11)))          ; 8928308280fffff
           (SELECT count(*) FROM h3_polygon_to_cells(ST_MakeEnvelope(0, 0, 1, 1), 6)) ; 459
+          (SELECT count(*) BETWEEN 500 AND 1500 FROM h3_polygon_to_cells('POLYGON((179.96 0,-179.96 0,-179.96 0.08,179.96 0.08,179.96 0))'::geometry, 9)) ; t
+          (SELECT count(*) FROM h3_uncompact_cells(ARRAY[c, h3_cell_to_parent(c)])) ; 56
           """)
   void testValue(String values, String expected) throws SQLException {
     assertThat(sql.run("SELECT " + values + " FROM cells")).containsExactly(expected);

@@ -142,7 +142,7 @@ public record Export(String sql, ExportFormat format) {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.setFetchSize(FETCHED_ROWS);
-      try (ResultSet result = ConvertedQuery.run(statement, sql, format)) {
+      try (ResultSet result = ExactResults.run(statement, sql, format)) {
         return part.fetch(result, systems, progress);
       }
     }

@@ -2,7 +2,6 @@ package org.geoquilt.client.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,14 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentMap;
 import org.geoquilt.client.RowCounter;
-import org.geoquilt.client.read.SystemColumn;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.export.RowWriter;
-import org.locationtech.jts.geom.Geometry;
 import org.postgresql.jdbc.PgResultSet;
 
 /**
@@ -40,9 +36,6 @@ final class ExportPart implements Closeable {
 
   /** The numeric columns whose values decide their scale. */
   private final List<Integer> measured = new ArrayList<>();
-
-  /** The columns by which a load of the file would place shapes that name no system. */
-  private List<SystemColumn> systems = List.of();
 
   private AddedDefinitions added = AddedDefinitions.NONE;
   private ResultSpool spool;
@@ -65,16 +58,14 @@ final class ExportPart implements Closeable {
       throws IOException, SQLException {
     added = definitions;
     describe(result);
-    if (format == ExportFormat.CSV) {
-      systems = SystemColumn.ofShapesAmong(Lists.transform(columns, Column::name));
-    }
+
     RowWriter writer = measured.isEmpty() ? open() : null;
     spool = measured.isEmpty() ? null : new ResultSpool(spoolDirectory);
     long rows = 0;
     for (; result.next(); rows++) {
       List<String> texts = new ArrayList<>(columns.size());
       while (texts.size() < columns.size()) {
-        texts.add(result.getString(texts.size() + 1));
+        texts.add(ExactResults.text(result, texts.size() + 1));
       }
       hasBlankRow |=
           texts.stream().allMatch(text -> text == null || (text.isBlank() && !text.isEmpty()));
@@ -130,17 +121,8 @@ final class ExportPart implements Closeable {
       Type type = columns.get(values.size()).type();
       values.add(bytes == null ? null : StoredValues.parse(type, bytes, 0, bytes.length));
     }
-    if (SystemColumn.governing(systems, texts).stream()
-        .anyMatch(column -> column.deniesLonLat(texts.get(column.position())))) {
-      values.replaceAll(ExportPart::namingLonLat);
-    }
-    return values;
-  }
 
-  private static Object namingLonLat(Object value) {
-    return value instanceof Geometry shape && shape.getSRID() == Geometries.WGS_84
-        ? "SRID=" + shape.getSRID() + ";" + RowWriter.text(Type.GEOMETRY, shape)
-        : value;
+    return values;
   }
 
   private void describe(ResultSet result) throws SQLException {
@@ -150,6 +132,8 @@ final class ExportPart implements Closeable {
       Type type =
           Arrays.stream(Type.values())
               .filter(each -> each.oid() == oid && each != Type.RECORD && each != Type.RECORD_ARRAY)
+              // The text of a box is exact already, and would be rounded if it were printed again.
+              .filter(each -> each != Type.BOX2D)
               .findFirst()
               .map(Type::lasting)
               .orElse(Type.TEXT);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.geoquilt.client.read.ArrayElements;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
@@ -220,7 +221,7 @@ final class RowFitter {
       return text;
     }
     List<String> elements = new ArrayList<>();
-    for (Object element : (List<?>) TextFormat.parse(Type.TEXT_ARRAY, encodable(text))) {
+    for (Object element : ArrayElements.of(encodable(text))) {
       String standard =
           spellings.standardElement(
               heading.field(sources[at]), (String) element, type, row.place());

@@ -260,7 +260,7 @@ final class CsvInput {
 
   private InputRow row(CsvRecord record, long linesBefore) {
     String place = "line " + (linesBefore + record.getStartingLineNumber());
-    Supplier<String> original = () -> String.join("\t", fields(record));
+    Supplier<String> original = () -> layout.lineOf(record.getFields(), EMPTY_TEXT);
     boolean isHeader =
         names.size() > 1
             && text(record.getField(0)).equals(names.getFirst())

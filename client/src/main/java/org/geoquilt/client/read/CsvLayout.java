@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -8,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.client.NullRowMark;
+import org.geoquilt.data.format.NullSpellings;
 import org.geoquilt.data.type.Type;
 
 /**
@@ -77,7 +80,7 @@ public record CsvLayout(
               at ->
                   rows.stream()
                       .map(row -> row.get(at))
-                      .filter(cell -> !Spellings.meansNull(cell))
+                      .filter(cell -> !NullSpellings.includes(cell))
                       .toList())
           .anyMatch(
               cells ->
@@ -136,6 +139,24 @@ public record CsvLayout(
     }
     requireNames(above.getFirst());
     return above.getFirst().layout(false);
+  }
+
+  /**
+   * Returns a record as the file would have it. Fields that equal the last argument are empty
+   * texts.
+   */
+  String lineOf(List<String> fields, String emptyText) {
+    CharMatcher special = CharMatcher.anyOf("\r\n" + separator + quote);
+    String mark = String.valueOf(quote);
+    return fields.stream()
+        .map(
+            field ->
+                field.equals(emptyText)
+                    ? mark + mark
+                    : special.matchesAnyOf(field)
+                        ? mark + field.replace(mark, mark + mark) + mark
+                        : field)
+        .collect(Collectors.joining(String.valueOf(separator)));
   }
 
   private static boolean isHeader(Candidate line, List<Candidate> above, InputOptions hints) {

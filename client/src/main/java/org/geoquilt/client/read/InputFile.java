@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.client.source.SourceFile;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.SystemColumn;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 
@@ -279,6 +280,11 @@ public final class InputFile {
       if (csv != null && csv.hasTitle()) {
         remarks.add("its header is in line " + csv.headerLine() + "; the title above is left out");
       }
+      if (hints.overrulesEncodings()
+          && startsWith(ShapefileInput.MAGIC)
+          && !source.sidecarText("cpg").isEmpty()) {
+        remarks.add("--encoding overrules its .cpg, which says " + source.sidecarText("cpg"));
+      }
       if (csv != null && isPlainOnDisk() && !hasWideCharacters() && !endsLine()) {
         remarks.add("its last line has no line end; if the file was cut short, so is that row");
       }
@@ -304,6 +310,7 @@ public final class InputFile {
   private Charset encoding() {
     return source
         .description()
+        .filter(_ -> !hints.overrulesEncodings())
         .map(DarwinCoreTable::encoding)
         .orElse(Objects.requireNonNullElse(hints.encoding(), UTF_8));
   }

@@ -2,13 +2,11 @@ package org.geoquilt.client.read;
 
 import java.nio.charset.Charset;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.SystemDefinitions;
 import org.geoquilt.data.type.Geometries;
 
 /**
@@ -19,7 +17,8 @@ import org.geoquilt.data.type.Geometries;
  * @param noGeometry whether no column of a table of values is to be taken for the geometry
  * @param noPartitionKeys whether folders such as {@code year=2020} give no columns
  * @param layer the layer of a GeoPackage, or the stem of the files to take from an archive
- * @param encoding that of CSV, and of a Shapefile without a .cpg file
+ * @param encoding that of CSV and of Shapefiles
+ * @param isEncodingADefault whether a file that declares its own encoding keeps that
  * @param addColumns whether fields that the table lacks become columns, whatever the files lack
  */
 public record InputOptions(
@@ -31,14 +30,9 @@ public record InputOptions(
     boolean noPartitionKeys,
     String layer,
     Charset encoding,
+    boolean isEncodingADefault,
     boolean addColumns,
     ValueOptions values) {
-
-  /**
-   * The files of one load mostly share a definition, and finding its code takes a tenth of a
-   * second.
-   */
-  private static final Map<String, OptionalInt> IDENTIFIED = new ConcurrentHashMap<>();
 
   public InputOptions {
     if ((longitude == null) != (latitude == null) || (wkt != null && longitude != null)) {
@@ -50,7 +44,18 @@ public record InputOptions(
   }
 
   public InputOptions(Integer srid, String wkt, String longitude, String latitude) {
-    this(srid, wkt, longitude, latitude, false, false, null, null, false, ValueOptions.DEFAULTS);
+    this(
+        srid,
+        wkt,
+        longitude,
+        latitude,
+        false,
+        false,
+        null,
+        null,
+        false,
+        false,
+        ValueOptions.DEFAULTS);
   }
 
   public InputOptions with(ValueOptions others) {
@@ -63,6 +68,7 @@ public record InputOptions(
         noPartitionKeys,
         layer,
         encoding,
+        isEncodingADefault,
         addColumns,
         others);
   }
@@ -80,8 +86,13 @@ public record InputOptions(
             noPartitionKeys,
             layer,
             encoding,
+            isEncodingADefault,
             addColumns,
             values);
+  }
+
+  boolean overrulesEncodings() {
+    return encoding != null && !isEncodingADefault;
   }
 
   /** The columns that the user has named as the geometry. */
@@ -127,18 +138,7 @@ public record InputOptions(
   int sridOfDefinition(String text) {
     return srid != null || text.isEmpty()
         ? sridOrLonLat()
-        : identify(text).orElseThrow(InputOptions::noCode);
-  }
-
-  static OptionalInt identify(String definition) {
-    return IDENTIFIED.computeIfAbsent(
-        definition,
-        text ->
-            switch (text.charAt(0)) {
-              case '+' -> CrsTables.sridOfProjString(text);
-              case '{' -> ProjJson.identify(text);
-              default -> CrsIdentifier.identify(text);
-            });
+        : SystemDefinitions.identify(text).orElseThrow(InputOptions::noCode);
   }
 
   private static IllegalArgumentException noCode() {

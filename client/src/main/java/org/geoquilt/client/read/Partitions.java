@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.geoquilt.data.format.NullSpellings;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 
@@ -107,7 +108,7 @@ final class Partitions {
 
     private String agreed(String name, String own, InputRow row) {
       String key = keys.get(name);
-      if (key == null || Spellings.meansNull(key)) {
+      if (key == null || NullSpellings.includes(key)) {
         return own;
       }
       if (own != null && !comparable(own).equalsIgnoreCase(comparable(key))) {

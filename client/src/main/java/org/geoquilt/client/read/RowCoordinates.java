@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.SystemColumn;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -124,13 +125,13 @@ final class RowCoordinates {
 
   /**
    * Gives a shape the system of its row, unless it has its own. That must agree with the row's too,
-   * except WGS 84, by which an export overrules a column that is out of date.
+   * except WGS 84 and the SRID of WKB, by which an export overrules a column that is out of date.
    */
-  Geometry locate(Geometry shape, List<String> values) {
+  Geometry locate(Geometry shape, boolean isBinary, List<String> values) {
     if (shape.getSRID() == 0) {
       return unambiguous(Geometries.withSrid(shape, sridOf(values)));
     }
-    if (shape.getSRID() != Geometries.WGS_84) {
+    if (shape.getSRID() != Geometries.WGS_84 && !isBinary) {
       var _ = sridOf(values, shape.getSRID());
     }
     return shape;

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.geoquilt.client.source.DarwinCoreTable;
+import org.geoquilt.data.format.NullSpellings;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -169,8 +170,8 @@ public record ShapeColumns(
     if (positions.size() != 2) {
       return found() ? agreedShape(place, values) : null;
     }
-    String x = given(values.get(positions.getFirst()));
-    String y = given(values.get(positions.getLast()));
+    String x = ordinate(values.get(positions.getFirst()));
+    String y = ordinate(values.get(positions.getLast()));
     if ((x == null) != (y == null)) {
       throw InputRow.bad("only one of longitude and latitude is given");
     }
@@ -194,7 +195,9 @@ public record ShapeColumns(
         shape = Geometries.withSrid(shape, other.getSRID());
       }
     }
-    return shape == null ? null : coordinates.locate(shape, values);
+    return shape == null
+        ? null
+        : coordinates.locate(shape, text.startsWith("0") || text.startsWith("\\x"), values);
   }
 
   /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */
@@ -204,7 +207,12 @@ public record ShapeColumns(
     return shape.getSRID() == 0 && srid != 0 ? Geometries.withSrid(shape, srid) : shape;
   }
 
+  /** pandas and NumPy write a missing number as NaN. */
+  private static String ordinate(String text) {
+    return "NaN".equalsIgnoreCase(text) ? null : given(text);
+  }
+
   private static String given(String text) {
-    return text == null || Spellings.meansNull(text) ? null : text;
+    return text == null || NullSpellings.includes(text) ? null : text;
   }
 }

@@ -60,7 +60,10 @@ final class ShapefileInput {
         source.sidecar("dbf").orElseThrow(() -> new IOException("its .dbf file is missing"));
     int srid = hints.sridOfDefinition(source.sidecarText("prj"));
     String codePage = source.sidecarText("cpg");
-    Charset encoding = codePage.isEmpty() ? hints.encoding() : TextEncodings.named(codePage);
+    Charset encoding =
+        codePage.isEmpty() || hints.overrulesEncodings()
+            ? hints.encoding()
+            : TextEncodings.named(codePage);
     try (FileChannel file = FileChannel.open(source.localPath());
         InputStream rows = attributes.bytes().openBufferedStream()) {
       new ShapefileInput(file, index(source))

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.SystemColumn;
+import org.geoquilt.data.format.NullSpellings;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.DateOrder;
 import org.geoquilt.data.type.Type;
@@ -64,7 +66,7 @@ final class SpellingSurvey implements RowVisitor {
                 .allMatch(CrsTables::isInDegrees);
     for (int at = 0; at < row.values().size(); at++) {
       String value = row.values().get(at);
-      if (value != null && !Spellings.meansNull(value)) {
+      if (value != null && !NullSpellings.includes(value)) {
         Evidence evidence = of(heading.field(at).name());
         evidence.isCoordinate = heading.isCoordinate(at);
         if (value.length() > LONGEST_VALUE) {

@@ -6,12 +6,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.geoquilt.data.format.NullSpellings;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.DateOrder;
@@ -25,11 +25,7 @@ import org.geoquilt.data.type.Type;
  * tells, an IllegalArgumentException fails the whole load, since the other rows are in doubt too.
  */
 public final class Spellings {
-  /** What R, pandas, Excel and databases write for a missing value. */
-  private static final Set<String> NULLS =
-      Set.of("", "NA", "N/A", "#N/A", "<NA>", "NULL", "NONE", "\\N");
 
-  private static final int LONGEST_NULL = 16;
   private static final CharMatcher PLAIN = CharMatcher.anyOf("0123456789-+.eE").precomputed();
   private static final Pattern FULL_YEAR_FIRST = Pattern.compile("\\d{4}-");
 
@@ -39,12 +35,6 @@ public final class Spellings {
   Spellings(InputFile file) {
     options = file.hints().values();
     survey = Suppliers.memoize(() -> new SpellingSurvey(file));
-  }
-
-  static boolean meansNull(String text) {
-    return text.length() <= LONGEST_NULL
-        && !PlainText.endsInDigit(text)
-        && NULLS.contains(text.strip().toUpperCase(Locale.ROOT));
   }
 
   /**
@@ -61,7 +51,9 @@ public final class Spellings {
       return text;
     }
     boolean isJson = column == Type.JSON || column == Type.JSONB;
-    if (field.type() == Type.UNKNOWN && meansNull(text) && !(isJson && text.equals("null"))) {
+    if (field.type() == Type.UNKNOWN
+        && NullSpellings.includes(text)
+        && !(isJson && text.equals("null"))) {
       return null;
     }
     if (column == Type.INTERVAL && TypeInference.isNumber(field.type())) {
@@ -88,7 +80,7 @@ public final class Spellings {
 
   /** The type that a value of a field without a declared one asks for. UNKNOWN is for a NULL. */
   public Type typeOf(Heading heading, int at, String text) {
-    if (text == null || meansNull(text)) {
+    if (text == null || NullSpellings.includes(text)) {
       return Type.UNKNOWN;
     }
     String value = text.strip();

@@ -20,11 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
@@ -40,8 +36,8 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * Copies an S3 object, or all under a prefix, to this machine. A load reads a file up to three
  * times, so one download is the cheaper way, and all readings see one version of the object.
  *
- * <p>The endpoint, region and keys come from the given AWS variables alone. No instance metadata
- * service is asked.
+ * <p>The endpoint, region and keys come from the given AWS variables, and the profile that they
+ * name. No instance metadata service is asked.
  */
 final class S3Download implements Closeable {
   static final String SCHEME = "s3://";
@@ -53,41 +49,21 @@ final class S3Download implements Closeable {
 
   S3Download(Map<String, String> variables, TemporaryCopies copies) {
     this.copies = copies;
-    AwsCredentialsProvider credentials = credentials(variables);
+    S3Settings settings = new S3Settings(variables);
+    AwsCredentialsProvider credentials = settings.credentials();
     anonymous = credentials instanceof AnonymousCredentialsProvider;
-    String region = variables.getOrDefault("AWS_DEFAULT_REGION", "us-east-1");
+
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(credentials)
-            .region(Region.of(variables.getOrDefault("AWS_REGION", region)));
-    String endpoint =
-        variables.getOrDefault("AWS_ENDPOINT_URL_S3", variables.get("AWS_ENDPOINT_URL"));
-    checkArgument(
-        endpoint == null || endpoint.matches("https?://.+"),
-        "AWS_ENDPOINT_URL must start with http:// or https://");
+            .region(Region.of(settings.region()));
+    String endpoint = settings.endpoint();
     client =
         endpoint == null
             ? builder.crossRegionAccessEnabled(true).build()
             : builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true).build();
-  }
-
-  private static AwsCredentialsProvider credentials(Map<String, String> variables) {
-    String key = variables.get("AWS_ACCESS_KEY_ID");
-    String secret = variables.get("AWS_SECRET_ACCESS_KEY");
-    String token = variables.get("AWS_SESSION_TOKEN");
-    checkArgument(
-        (key == null) == (secret == null), "set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-    if (key != null) {
-      return StaticCredentialsProvider.create(
-          token == null
-              ? AwsBasicCredentials.create(key, secret)
-              : AwsSessionCredentials.create(key, secret, token));
-    }
-    return variables.containsKey("AWS_PROFILE")
-        ? ProfileCredentialsProvider.create(variables.get("AWS_PROFILE"))
-        : AnonymousCredentialsProvider.create();
   }
 
   /** Returns the object that the address names, or else the visible objects under it. */

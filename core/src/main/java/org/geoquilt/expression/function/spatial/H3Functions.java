@@ -53,6 +53,8 @@ public final class H3Functions {
     Object apply(H3Core h3, Arguments row);
   }
 
+  private static final int FINEST_RESOLUTION = 15;
+
   private H3Functions() {}
 
   public static void defineIn(FunctionRegistry registry) {
@@ -134,8 +136,9 @@ public final class H3Functions {
             H3INDEX_ARRAY,
             of((h3, row) -> descendants(h3, List.of(row.integer(0)), resolution(h3, row, 1))));
     registry
-        .defineSet("h3_uncompact_cells", H3INDEX_ARRAY, INTEGER)
-        .returns(H3INDEX_ARRAY, of((h3, row) -> descendants(h3, cells(row), (int) row.integer(1))));
+        .defineSet("h3_uncompact_cells", H3INDEX_ARRAY)
+        .optional(INTEGER)
+        .returns(H3INDEX_ARRAY, of(H3Functions::uncompact));
     registry
         .defineSet("h3_compact_cells", H3INDEX_ARRAY)
         .returns(H3INDEX_ARRAY, of((h3, row) -> h3.compactCells(cells(row))));
@@ -224,6 +227,13 @@ public final class H3Functions {
       throw Arguments.invalid("an H3 grid distance must be from 0 to " + MAX_RADIUS);
     }
     return (int) radius;
+  }
+
+  /** By default the resolution is one finer than that of the finest cell. */
+  private static List<Long> uncompact(H3Core h3, Arguments row) {
+    List<Long> cells = cells(row);
+    long finest = cells.stream().mapToInt(h3::getResolution).max().orElse(0);
+    return descendants(h3, cells, (int) row.integer(1, Math.min(finest + 1, FINEST_RESOLUTION)));
   }
 
   private static List<Long> descendants(H3Core h3, List<Long> cells, int resolution) {

@@ -54,6 +54,14 @@ final class H3Shapes {
   /** Returns the area of the square around a polygon, for all of which the library makes room. */
   static double squareKilometresAround(Polygon polygon) {
     Envelope box = polygon.getEnvelopeInternal();
+    // The library takes an edge of over 180 degrees for one that crosses the antimeridian.
+    Coordinate[] shell = polygon.getExteriorRing().getCoordinates();
+    if (IntStream.range(1, shell.length)
+        .anyMatch(at -> Math.abs(shell[at].x - shell[at - 1].x) > 180)) {
+      box =
+          Geometries.move(polygon, 0, vertex -> vertex[0] += vertex[0] < 0 ? 360 : 0)
+              .getEnvelopeInternal();
+    }
     double widest = Math.cos(Math.toRadians(Math.clamp(0.0, box.getMinY(), box.getMaxY())));
     return Math.pow(KILOMETRES_PER_DEGREE * Math.max(widest * box.getWidth(), box.getHeight()), 2);
   }

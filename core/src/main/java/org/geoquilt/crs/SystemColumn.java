@@ -1,4 +1,4 @@
-package org.geoquilt.client.read;
+package org.geoquilt.crs;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
@@ -8,8 +8,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.geoquilt.crs.CrsIdentifier;
-import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.format.NullSpellings;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /**
  * A column that names each row's coordinate system, by a code or by its datum.
@@ -34,7 +35,7 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   /** Darwin Core asks for one of these where the datum is not known. */
   private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
 
-  static List<SystemColumn> among(List<String> names) {
+  public static List<SystemColumn> among(List<String> names) {
     return Stream.of(CERTAIN, POSSIBLE)
         .flatMap(
             kind ->
@@ -66,10 +67,11 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   }
 
   /** Returns the SRID that a value names, if it names one. It throws SqlException for a bad row. */
-  OptionalInt sridOf(String value) {
+  public OptionalInt sridOf(String value) {
     OptionalInt srid = named(value);
     if (srid.isEmpty() && mustBeKnown(value)) {
-      throw InputRow.bad(
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
           "its %s \"%s\" is not a known system; write an EPSG code, or give --from-srid"
               .formatted(name, value));
     }
@@ -77,30 +79,36 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   }
 
   /** Returns the SRID of a code, a definition or a datum's name, and otherwise nothing. */
-  OptionalInt named(String value) {
+  public OptionalInt named(String value) {
     String text = Strings.nullToEmpty(value).strip();
     if (DEFINITION.matcher(text).find() && !text.startsWith("+init=")) {
-      return InputOptions.identify(text);
+      return SystemDefinitions.identify(text);
     }
     Matcher code = CODE.matcher(text);
     if (code.matches() || code.usePattern(CODE_IN_TEXT).find(0)) {
       return OptionalInt.of(Integer.parseInt(code.group(1)));
     }
-    return isCertain || PlainText.endsInDigit(text)
+    return isCertain || (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1)))
         ? CrsIdentifier.ofDatum(text)
         : OptionalInt.empty();
   }
 
-  /** Whether a load would not take a shape beside this value for one in WGS 84. */
-  public boolean deniesLonLat(String value) {
-    OptionalInt srid = named(value);
-    return srid.isPresent() ? srid.getAsInt() != Geometries.WGS_84 : mustBeKnown(value);
+  /**
+   * Whether a value makes a load doubt that a shape beside it has this SRID. A datum fits any
+   * projection.
+   */
+  public boolean denies(int srid, String value) {
+    OptionalInt named = named(value);
+    return named.isEmpty()
+        ? mustBeKnown(value)
+        : named.getAsInt() != srid
+            && (CrsTables.isInDegrees(srid) || !CrsTables.isInDegrees(named.getAsInt()));
   }
 
   private boolean mustBeKnown(String value) {
     return value != null
         && (isCertain || DEFINITION.matcher(value).find())
-        && !Spellings.meansNull(value)
+        && !NullSpellings.includes(value)
         && !UNKNOWN.matcher(value.strip()).matches();
   }
 }

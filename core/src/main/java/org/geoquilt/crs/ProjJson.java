@@ -1,20 +1,20 @@
-package org.geoquilt.client.read;
+package org.geoquilt.crs;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Streams;
 import java.util.OptionalInt;
-import org.geoquilt.crs.CrsIdentifier;
 
 /** Finds the code of a system that is written as PROJJSON. */
-final class ProjJson {
+public final class ProjJson {
   private static final String WGS_84_DATUM = "World Geodetic System 1984( ensemble)?";
 
   private ProjJson() {}
 
   static OptionalInt identify(String text) {
     try {
-      String code = codeOf(ParquetValues.JSON.readTree(text)).replace("OGC:CRS84", "EPSG:4326");
+      String code = codeOf(new ObjectMapper().readTree(text)).replace("OGC:CRS84", "EPSG:4326");
       return code.matches("(EPSG|ESRI):\\d{1,6}")
           ? OptionalInt.of(Integer.parseInt(code.substring(code.indexOf(':') + 1)))
           : OptionalInt.empty();
@@ -27,7 +27,7 @@ final class ProjJson {
    * Returns a code such as EPSG:3857, or else an empty text. An editor may change a number or a
    * unit and keep the code, which then counts as missing.
    */
-  static String codeOf(JsonNode system) {
+  public static String codeOf(JsonNode system) {
     JsonNode id = system.has("ids") ? system.at("/ids/0") : system.path("id");
     JsonNode horizontal = system.has("components") ? system.at("/components/0") : system;
     if (id.isObject()) {
