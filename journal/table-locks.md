@@ -13,7 +13,8 @@
 |---|---|
 | nobody; a definition waits for the holders of rows and keys | It misses loads into tables without a key, which are the long ones |
 | every write | Each lone insert of a feed would make two calls to one gateway, and stand still while that hangs |
-| **all but a lone `INSERT`** | That is short, and the gateway runs it again after a conflict. It can still fail an open `ALTER` that has copied the table |
+| all but a lone `INSERT` | It was built first. A feed then failed every `ALTER` that copies the table |
+| **all, but a lone `INSERT` by [a fast path](bugs/lone-insert-fails-an-open-alter.md)** | It calls the keeper only around a definition of its table |
 
 **Readers take none.** Their snapshots keep a dropped table readable, so nobody need wait for an analyst. Grants and policies take none either: a `REVOKE` must not wait for the user whom it is meant to stop.
 
@@ -27,8 +28,7 @@
 
 ## What the schedules found
 
-Their six seeds with definitions have 64 waits, 82 timeouts and 10 deadlocks, all as in PostgreSQL. The first run found a difference that stays, and the test no longer draws it. PostgreSQL waits already when it parses a statement.
-So where the holder changes the type of a column in `RETURNING`, a waiter whose result was described gets 0A000 here, as a prepared statement does there.
+Their six seeds with definitions have 64 waits, 82 timeouts and 10 deadlocks, all as in PostgreSQL. The first run found [a difference in `RETURNING`](bugs/waiter-fails-after-a-change-of-type.md).
 
 ## Costs
 

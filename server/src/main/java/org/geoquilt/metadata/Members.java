@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -368,5 +369,14 @@ public final class Members {
           return entries.apply(List.of(new StoreOperation.Replace(path, data, old.revision())));
         });
     stale.add(name);
+  }
+
+  /** Returns the names of the gateways that are alive, but for this one. */
+  public Set<String> gatewaysBeside(String gateway) {
+    return all().stream()
+        .filter(member -> member.role() == Member.Role.GATEWAY && member.isAlive())
+        .map(Member::name)
+        .filter(name -> !name.equals(gateway))
+        .collect(Collectors.toSet());
   }
 }

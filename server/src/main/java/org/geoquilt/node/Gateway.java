@@ -109,6 +109,7 @@ public final class Gateway {
     locks.serveOn(node.server());
     node.repeat("renew row locks", GatewayLocks.TICK, locks::renew);
     node.repeat("keep row locks", GatewayLocks.TICK, locks::maintainKeeper);
+    node.repeat("announce table locks", GatewayLocks.TICK, locks::maintainFastPaths);
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
     driver.reportTo(metrics::queryEnded);
     Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);

@@ -291,7 +291,10 @@ public final class Session implements Backend.Target, AutoCloseable {
     return switch (command.statement()) {
       case Statement.Explain explain ->
           new StatementDescription(parameters, QueryStatements.columns(explain));
-      case Statement.Returning returning -> describe(command.part(returning.outputs()), parameters);
+      case Statement.Returning returning -> {
+        runner.awaitTypes(command);
+        yield describe(command.part(returning.outputs()), parameters);
+      }
       default -> describe(command, parameters);
     };
   }

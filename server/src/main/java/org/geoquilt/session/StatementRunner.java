@@ -16,6 +16,7 @@ import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.dml.ChangeExecution;
+import org.geoquilt.session.dml.TableLocks;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
@@ -78,7 +79,17 @@ final class StatementRunner {
     settings.noteSent(command.statement());
   }
 
+  /** A change's rows are described only once an open ALTER TABLE has settled their types. */
+  void awaitTypes(Command command) {
+    if (command.statement() instanceof Statement.Returning change) {
+      try (StatementContext context = context(command, List.of())) {
+        new TableLocks(context, checkpoint).awaitDefinition(change.table());
+      }
+    }
+  }
+
   StatementDescription describe(Command command, List<Type> declared) {
+    awaitTypes(command);
     if (command.statement() instanceof Statement.Change && writesToSystemList(command)) {
       referenceSystems().store();
     }

@@ -62,7 +62,10 @@ class IsolationLevelsTest {
   void readCommittedSeesEveryLoadWhateverItDidBefore(String before) throws SQLException {
     ann.run("BEGIN");
     ann.run(before);
-    bob.run("INSERT INTO nests VALUES (2, 'POINT(2 2)'); CREATE TABLE late AS SELECT 3 AS id");
+    ForgetfulKeeper.runPastLocks(
+        CLUSTER,
+        bob,
+        "INSERT INTO nests VALUES (2, 'POINT(2 2)'); CREATE TABLE late AS SELECT 3 AS id");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
     assertThat(ann.run("TABLE late")).containsExactly("3");
     ann.run("COMMIT");
@@ -78,7 +81,7 @@ class IsolationLevelsTest {
       ann.run(emptying);
       assertThat(ann.run(IDS)).isEmpty();
     }
-    bob.run("INSERT INTO nests VALUES (4, NULL)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (4, NULL)");
     ann.run("COMMIT");
     assertThat(bob.run(IDS)).containsExactly("4");
   }
@@ -217,7 +220,7 @@ class IsolationLevelsTest {
   @Tag("slow")
   void norHoweverItWasCopiedOrIsReplaced(String before, String after) throws SQLException {
     ann.run("BEGIN; " + before);
-    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (2, NULL)");
     assertThatThrownBy(() -> ann.run(after + "; COMMIT"))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
@@ -240,7 +243,7 @@ class IsolationLevelsTest {
       })
   void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {
     ann.run("BEGIN; " + before);
-    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (2, NULL)");
     ann.run(after + "; COMMIT");
     assertThat(bob.run("SELECT id FROM copies ORDER BY id")).containsExactly("1", "2");
   }
@@ -249,7 +252,7 @@ class IsolationLevelsTest {
   @ValueSource(strings = {"BEGIN", REPEATABLE})
   void aLoadThatCameAfterTheDropIsNotDestroyedByTheCommit(String begin) throws SQLException {
     ann.run(begin + "; DROP TABLE nests");
-    bob.run("INSERT INTO nests VALUES (2, NULL)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (2, NULL)");
     assertThat(ann.failure("SELECT * FROM notes; COMMIT")).isEqualTo("40001");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
   }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -340,7 +339,6 @@ class LockWaitsTest {
   }
 
   @Test
-  @KnownBug(name = "waiter-fails-after-a-change-of-type", failsWith = "0A000")
   void testWaiterReturnsAColumnWhoseTypeHasChanged() throws Exception {
     ann.run("BEGIN; ALTER TABLE t ALTER n TYPE bigint");
     // Outside a block, the driver would hide the error by trying again.
@@ -427,6 +425,8 @@ class LockWaitsTest {
         "ALTER TABLE plain ADD CHECK (n > 0) # BEGIN; INSERT INTO plain VALUES (3, 0) # 23514 # 1|1 2|2",
         "ALTER TABLE plain RENAME TO large; CREATE TABLE plain (id int, n int)"
             + " # BEGIN; INSERT INTO plain VALUES (3, 3); COMMIT # ok # 3|3",
+        "ALTER TABLE plain ALTER n TYPE bigint USING 2 * n # INSERT INTO plain VALUES (3, 3) # ok # 1|2 2|4 3|3",
+        "TRUNCATE plain # INSERT INTO plain VALUES (3, 3) # ok # 3|3",
         "DROP TABLE t # DELETE FROM t # 42P01 # 1|1 2|2"
       })
   void testWritersAndDefinitionsWaitForEachOther(
@@ -436,6 +436,31 @@ class LockWaitsTest {
     ann.run("COMMIT");
     assertThat(stateOf(waiting)).isEqualTo(state);
     assertThat(rowsOf("plain")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE plain", "DELETE FROM plain"})
+  void testBlockThatEmptiesATableTwiceCommitsBesideALoad(String emptying) throws Exception {
+    ann.run("BEGIN; CREATE TABLE large AS TABLE plain; TRUNCATE plain");
+    Future<?> waiting = startWaiting(bob, "INSERT INTO plain VALUES (3, 3)", 1);
+    ann.run("INSERT INTO large TABLE plain; " + emptying + "; COMMIT");
+    waiting.get();
+    assertThat(rowsOf("large") + " / " + rowsOf("plain")).isEqualTo("1|1 2|2 / 3|3");
+  }
+
+  /** The INSERT is kept open by a later statement of its message, which waits for a row. */
+  @Test
+  void testDefinitionWaitsForAnInsertOutsideABlock() throws Exception {
+    ann.run("BEGIN; " + INCREMENT);
+    Future<?> insertion = startWaiting(bob, "INSERT INTO plain VALUES (3, 3); " + INCREMENT, 1);
+    try (SqlClient owner = new SqlClient(CLUSTER.connect(3))) {
+      Future<?> alteration =
+          startWaiting(owner, "ALTER TABLE plain ALTER n TYPE bigint USING 2 * n", 2);
+      ann.run("COMMIT");
+      insertion.get();
+      alteration.get();
+    }
+    assertThat(rowsOf("plain")).isEqualTo("1|2 2|4 3|6");
   }
 
   @Test

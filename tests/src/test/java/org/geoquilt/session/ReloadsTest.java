@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -13,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * PostgreSQL makes a load wait for a block that has altered or truncated its table, so the block
- * never touches the load's rows. Here the load commits at once, and the block must fail instead.
+ * A load waits for a block that has altered or truncated its table, so the block never touches the
+ * load's rows. If that lock is lost, the load commits at once, and the block must fail instead.
  */
 class ReloadsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
@@ -68,7 +69,7 @@ class ReloadsTest {
   void testBlockDoesNotChangeRowsThatCameAfterItTookTheTable(String before, String after)
       throws SQLException {
     ann.run("BEGIN; " + before + "; INSERT INTO wells VALUES (2)");
-    bob.run("INSERT INTO wells VALUES (7)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO wells VALUES (7)");
 
     assertThatThrownBy(() -> ann.run(after + "; COMMIT"))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
@@ -78,7 +79,7 @@ class ReloadsTest {
   @Test
   void testBlockThatOnlyAppendsAfterwardsCommitsBesideTheLoad() throws SQLException {
     ann.run("BEGIN; TRUNCATE wells; INSERT INTO wells VALUES (2); UPDATE wells SET depth = 3");
-    bob.run("INSERT INTO wells VALUES (7)");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO wells VALUES (7)");
     ann.run("INSERT INTO wells VALUES (4); COMMIT");
 
     assertThat(bob.run(DEPTHS)).containsExactly("3", "4", "7");

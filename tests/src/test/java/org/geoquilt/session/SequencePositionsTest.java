@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -67,7 +68,7 @@ class SequencePositionsTest {
   @ValueSource(strings = {"TRUNCATE t RESTART IDENTITY", ALTER + "RESTART 4"})
   void testOpenRestartFailsIfItWouldRepeatNumbersDrawnSince(String restart) throws SQLException {
     ann.run("BEGIN; " + restart);
-    bob.run(DRAW);
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, DRAW);
 
     assertThatThrownBy(() -> ann.run("COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
     assertThat(bob.run(DRAW)).containsExactly("5");

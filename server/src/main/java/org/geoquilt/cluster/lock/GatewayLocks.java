@@ -1,6 +1,8 @@
 package org.geoquilt.cluster.lock;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.runtime.Checkpoint;
@@ -21,11 +25,23 @@ import org.geoquilt.runtime.Checkpoint;
  * the keeper lacks. Thread-safe.
  */
 public final class GatewayLocks {
-  /** The pause between calls of {@link #renew}, and between those of {@link #maintainKeeper}. */
+  /** The pause between calls of {@link #renew}, and between those of each maintenance. */
   public static final Duration TICK = Duration.ofMillis(500);
 
   /** Beyond so many locks at one gateway, only transactions that have few get more single ones. */
   private static final int MAX_ITEMS = 1 << 19;
+
+  /**
+   * A gateway that is silent for so long keeps its fast path, and leaves conflicts to the commit.
+   */
+  private static final Duration CONTENTION_LIMIT = Duration.ofSeconds(1);
+
+  private final RpcClient client;
+  private final Supplier<Set<String>> otherGateways;
+  private final FastPathLocks fastPath = new FastPathLocks();
+
+  /** The tables that each transaction wants alone. */
+  private final Map<Long, List<Long>> contended = new ConcurrentHashMap<>();
 
   private final KeeperElection keeper;
   private final Map<Long, TransactionLocks> open = new ConcurrentHashMap<>();
@@ -33,11 +49,14 @@ public final class GatewayLocks {
   private final AtomicLong items = new AtomicLong();
 
   public GatewayLocks(String gateway, Catalog catalog, RpcClient client) {
+    this.client = client;
+    otherGateways = () -> catalog.members().gatewaysBeside(gateway);
     keeper = new KeeperElection(gateway, catalog, client, () -> declaration(open.keySet()));
   }
 
   public void serveOn(RpcServer server) {
     keeper.serveOn(server);
+    server.serve(LockProtocol.CONTEND, this::closeFastPath);
   }
 
   /** Returns the locks of a new transaction. They cost nothing until it asks for one. */
@@ -46,6 +65,28 @@ public final class GatewayLocks {
   }
 
   private final class Service implements LockService {
+    /** The transaction that it serves, once that has used the fast path. */
+    private Optional<TransactionLocks> onFastPath = Optional.empty();
+
+    @Override
+    public boolean isContended(long table) {
+      return fastPath.isContended(table);
+    }
+
+    @Override
+    public boolean tryShare(TransactionLocks transaction, long table, Runnable onGrant) {
+      onFastPath = Optional.of(transaction);
+      return fastPath.tryShare(transaction, table, onGrant);
+    }
+
+    @Override
+    public void contend(long transaction, List<Long> tables) {
+      if (!tables.isEmpty()) {
+        contended.merge(transaction, tables, PlanBuilder::concat);
+        closeAllFastPaths(tables);
+      }
+    }
+
     @Override
     public LockOutcome ask(
         TransactionLocks transaction, LockProtocol.Operation request, Runnable onGrant) {
@@ -67,7 +108,11 @@ public final class GatewayLocks {
     public void release(LockRelease release) {
       if (!release.endsTransaction()) {
         send(release);
-      } else if (open.remove(release.transaction()) != null) {
+        return;
+      }
+      onFastPath.ifPresent(fastPath::end);
+      contended.remove(release.transaction());
+      if (open.remove(release.transaction()) != null) {
         // The client does not wait for this. If it is lost, the lease ends the locks.
         Thread.startVirtualThread(() -> send(release));
       }
@@ -81,6 +126,46 @@ public final class GatewayLocks {
     @Override
     public void count(long more) {
       items.addAndGet(more);
+    }
+  }
+
+  private LockProtocol.Declare closeFastPath(LockProtocol.Contention contention) {
+    List<Long> holders = new ArrayList<>();
+    fastPath.contend(
+        contention.tables(),
+        holder -> {
+          open.put(holder.id(), holder);
+          holders.add(holder.id());
+        });
+    // Its other locks may be released before the keeper hears of these.
+    return new LockProtocol.Declare(
+        declaration(holders).locks().stream()
+            .map(
+                all ->
+                    new HeldLocks(
+                        all.transaction(),
+                        Map.copyOf(Maps.filterValues(all.claims(), LockClaim::isShared))))
+            .toList());
+  }
+
+  private void closeAllFastPaths(List<Long> tables) {
+    LockProtocol.Contention contention = new LockProtocol.Contention(tables);
+    List<HeldLocks> locks = new ArrayList<>(closeFastPath(contention).locks());
+    client
+        .callAll(otherGateways.get(), LockProtocol.CONTEND, contention, CONTENTION_LIMIT)
+        .values()
+        .forEach(answer -> locks.addAll(answer.locks()));
+    if (!locks.isEmpty()) {
+      Optional<KeeperElection.Answer> _ = callUnlessOutOfReach(new LockProtocol.Declare(locks));
+    }
+  }
+
+  /** Keeps every fast path closed to the tables that are wanted here, and reopens its own. */
+  public void maintainFastPaths() {
+    fastPath.expire();
+    List<Long> tables = contended.values().stream().flatMap(List::stream).distinct().toList();
+    if (!tables.isEmpty()) {
+      closeAllFastPaths(tables);
     }
   }
 

@@ -33,6 +33,10 @@ public record LockClaim(LockSpace space, long[] items, boolean whole) {
     return new LockClaim(new LockSpace(oid, LockSpace.Kind.TABLE), new long[0], exclusive);
   }
 
+  boolean isShared() {
+    return space.isOfTable() && !whole;
+  }
+
   boolean isEmpty() {
     return !whole && items.length == 0 && !space.isOfTable();
   }

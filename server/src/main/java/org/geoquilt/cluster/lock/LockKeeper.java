@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.lock;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,12 +50,7 @@ final class LockKeeper {
 
   /** Collects the locks of this gateway and of all others that are alive. */
   void rebuild(LockProtocol.Declare own, RpcClient client) {
-    Set<String> others =
-        catalog.members().all().stream()
-            .filter(member -> member.role() == Member.Role.GATEWAY && member.isAlive())
-            .map(Member::name)
-            .filter(name -> !name.equals(term.gateway()))
-            .collect(toSet());
+    Set<String> others = catalog.members().gatewaysBeside(term.gateway());
     Map<String, LockProtocol.Declare> answers =
         client.callAll(others, LockProtocol.ANNOUNCE, term, DECLARATION_LIMIT);
     declare(term.gateway(), own);

@@ -41,5 +41,12 @@ final class LockProtocol {
   static final RpcMethod.Unary<LockKeeperTerm, Declare> ANNOUNCE =
       new RpcMethod.Unary<>("lock/Announce", LockKeeperTerm.class, Declare.class);
 
+  /** The oids of tables that a transaction has locked for itself alone, or is about to. */
+  record Contention(List<Long> tables) {}
+
+  /** Closes a gateway's {@link FastPathLocks} to tables. It answers with their holders' locks. */
+  static final RpcMethod.Unary<Contention, Declare> CONTEND =
+      new RpcMethod.Unary<>("lock/Contend", Contention.class, Declare.class);
+
   private LockProtocol() {}
 }

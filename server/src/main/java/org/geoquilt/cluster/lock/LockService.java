@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.lock;
 
+import java.util.List;
+
 /** What a transaction's locks need of their gateway. No call fails, or waits without a bound. */
 interface LockService {
   /**
@@ -9,6 +11,17 @@ interface LockService {
    *     be that the request was forgotten, if the keeper has changed just then
    */
   LockOutcome ask(TransactionLocks transaction, LockProtocol.Operation request, Runnable onGrant);
+
+  /** Whether some transaction may hold the table alone, or want to. */
+  boolean isContended(long table);
+
+  /** See {@link FastPathLocks#tryShare}. */
+  boolean tryShare(TransactionLocks transaction, long table, Runnable onGrant);
+
+  /**
+   * Sends all locks of these tables, at every gateway, to the keeper until the transaction ends.
+   */
+  void contend(long transaction, List<Long> tables);
 
   void release(LockRelease release);
 

@@ -94,6 +94,12 @@ public final class TransactionLocks implements AutoCloseable {
       return new LockOutcome.Unchanged();
     }
     try {
+      service.contend(
+          id,
+          claims.stream()
+              .filter(claim -> claim.space().isOfTable() && claim.whole())
+              .map(claim -> claim.space().table())
+              .toList());
       LockOutcome.Grant grant = await(claims, snapshot, checkpoint);
       momentaryFrom = next - brief.size();
       if (grant instanceof LockOutcome.Uncertain && uncertainRows.isEmpty()) {
@@ -107,6 +113,24 @@ public final class TransactionLocks implements AutoCloseable {
     }
   }
 
+  /**
+   * Takes a table's shared lock if that needs no call to the keeper; {@link #covers} then tells. No
+   * lock may be unsettled.
+   */
+  public void shareByFastPath(long table) {
+    LockClaim claim = LockClaim.ofTable(table, false);
+    if (!covers(claim) && service.tryShare(this, table, () -> record(next, List.of(claim)))) {
+      next++;
+      unsettledFrom = next;
+      momentaryFrom = next;
+    }
+  }
+
+  /** Whether some transaction may hold the table alone, or want to. It calls nobody. */
+  public boolean isContended(long table) {
+    return service.isContended(table);
+  }
+
   private List<LockClaim> needed(List<LockClaim> claims) {
     return claims.stream().filter(claim -> !claim.isEmpty() && !covers(claim)).toList();
   }
@@ -114,7 +138,7 @@ public final class TransactionLocks implements AutoCloseable {
   /** Whether it has a lock on a table, or on all of its rows, that makes the claim needless. */
   public boolean covers(LockClaim claim) {
     return wholeSpaces.contains(claim.space())
-        || (claim.space().isOfTable() && !claim.whole() && weights.contains(claim.space()));
+        || (claim.isShared() && weights.contains(claim.space()));
   }
 
   private boolean hasRoomFor(LockClaim claim) {
@@ -216,7 +240,10 @@ public final class TransactionLocks implements AutoCloseable {
 
   @Override
   public void close() {
-    service.release(LockRelease.atEnd(id, version, successors));
+    // The keeper may not know of shared locks, and would then doubt every row after this commit.
+    boolean onlyShares = !held.isEmpty() && held.values().stream().allMatch(LockClaim::isShared);
+    service.release(
+        LockRelease.atEnd(id, onlyShares ? LockRelease.UNCHANGED : version, successors));
     forget(0);
   }
 }

@@ -47,8 +47,8 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
   /** Nobody may hold up a table's writers without the right to change it. */
   private void take(
       Statement.Definition statement, String command, Supplier<Stream<Relation>> relations) {
+    context.transaction().load(command);
     locks.exclude(
-        context.transaction().load(command),
         () -> {
           new DefinitionRights(context).check(statement);
           return relations

@@ -52,9 +52,10 @@ public final class ChangeExecution {
     this.checkpoint = checkpoint;
     load = context.transaction().load(verb(statement));
     // A lone INSERT is the usual load of a feed, which must not depend on the keeper of locks.
-    if (inBlock || !(statement.withoutReturning() instanceof Statement.Insert)) {
-      new TableLocks(context, checkpoint).share(load, statement.table());
+    if (!inBlock && statement.withoutReturning() instanceof Statement.Insert) {
+      context.transaction().locks().shareByFastPath(context.writable(statement.table()).oid());
     }
+    new TableLocks(context, checkpoint).share(statement.table());
     table = DmlStatements.target(context, statement.table());
     locks = new StatementLocks(context, load, checkpoint);
   }

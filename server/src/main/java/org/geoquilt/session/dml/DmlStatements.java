@@ -53,9 +53,9 @@ public final class DmlStatements {
         .truncate(
             truncate.tables(),
             name -> truncated(name).id(),
-            load ->
+            () ->
                 tableLocks()
-                    .exclude(load, () -> truncate.tables().stream().map(this::truncated).toList()));
+                    .exclude(() -> truncate.tables().stream().map(this::truncated).toList()));
     if (truncate.restart()) {
       Load load = context.transaction().load("TRUNCATE");
       for (TableName name : truncate.tables()) {
@@ -86,7 +86,7 @@ public final class DmlStatements {
 
   public StatementResult copy(Statement.CopyFrom copy) {
     Load load = context.transaction().load("COPY FROM");
-    tableLocks().share(load, copy.table());
+    tableLocks().share(copy.table());
     Table table = target(context, copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {
       throw new SqlException(

@@ -10,17 +10,16 @@ import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.cluster.lock.LockOutcome;
 import org.geoquilt.cluster.lock.LockSpace;
 import org.geoquilt.cluster.lock.TransactionLocks;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.Backend;
 import org.geoquilt.session.statement.StatementContext;
 
 /** Waits for a statement's locks, visibly to other sessions and until {@code lock_timeout}. */
-record LockWaiter(StatementContext context, Load load, Runnable checkpoint) {
+record LockWaiter(StatementContext context, Runnable checkpoint) {
   /** Nobody else can write to a temporary table, or to one that this transaction has created. */
   boolean isContested(LockClaim claim) {
-    Snapshot base = load.base();
+    Snapshot base = context.transaction().base();
     LockSpace space = claim.space();
     Optional<Table> committed =
         space.kind() == LockSpace.Kind.TABLE
@@ -46,7 +45,10 @@ record LockWaiter(StatementContext context, Load load, Runnable checkpoint) {
         };
     try {
       return locks.acquire(
-          contested(lasting), contested(momentary), load.base().version(), whileWaiting);
+          contested(lasting),
+          contested(momentary),
+          context.transaction().base().version(),
+          whileWaiting);
     } finally {
       backend.setWaitsForLock(false);
     }

@@ -67,7 +67,7 @@ final class StatementLocks {
   StatementLocks(StatementContext context, Load load, Runnable checkpoint) {
 
     this.load = load;
-    waiter = new LockWaiter(context, load, checkpoint);
+    waiter = new LockWaiter(context, checkpoint);
     transaction = context.transaction();
   }
 

@@ -1,11 +1,13 @@
 package org.geoquilt.session.dml;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.cluster.lock.LockOutcome;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.tree.TableName;
@@ -17,8 +19,20 @@ import org.geoquilt.sql.tree.TableName;
  */
 public record TableLocks(StatementContext context, Runnable checkpoint) {
   /** Waits until no other transaction has altered, dropped or emptied the table of this name. */
-  void share(Load load, TableName name) {
-    lock(load, () -> List.of(context.writable(name)), false);
+  void share(TableName name) {
+    lock(() -> List.of(context.writable(name)), false);
+  }
+
+  /** Waits in the same way if there is such a table, but keeps no lock, and so needs no right. */
+  public void awaitDefinition(TableName name) {
+    TransactionLocks locks = context.transaction().locks();
+    Optional<Long> table = context.names().find(name).map(Relation::oid).filter(locks::isContended);
+    if (table.isPresent()) {
+      LockOutcome.Grant _ =
+          new LockWaiter(context, checkpoint)
+              .acquire(List.of(), List.of(LockClaim.ofTable(table.get(), false)));
+      locks.settle();
+    }
   }
 
   /**
@@ -26,14 +40,14 @@ public record TableLocks(StatementContext context, Runnable checkpoint) {
    *
    * @param tables finds them, and checks the statement's rights. It is asked again after a wait
    */
-  public void exclude(Load load, Supplier<List<Table>> tables) {
-    lock(load, tables, true);
+  public void exclude(Supplier<List<Table>> tables) {
+    lock(tables, true);
   }
 
   /** After a wait, a name may mean another table, which is then locked too. */
-  private void lock(Load load, Supplier<List<Table>> tables, boolean exclusive) {
+  private void lock(Supplier<List<Table>> tables, boolean exclusive) {
     Transaction transaction = context.transaction();
-    LockWaiter waiter = new LockWaiter(context, load, checkpoint);
+    LockWaiter waiter = new LockWaiter(context, checkpoint);
     while (true) {
       List<LockClaim> claims =
           tables.get().stream()

@@ -2,7 +2,6 @@ package org.geoquilt.session.state;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
@@ -55,11 +54,10 @@ public final class TableGuards {
    * Removes every row that was committed before now. If the snapshot lacks some, it is exchanged
    * for a later one, unless REPEATABLE READ has already shown it to the client.
    */
-  public void truncate(
-      List<TableName> tables, ToLongFunction<TableName> ids, Consumer<Load> lockTables) {
+  public void truncate(List<TableName> tables, ToLongFunction<TableName> ids, Runnable lockTables) {
     boolean mayExchange = !transaction.isRepeatable() || snapshots.pinned().isEmpty();
     Load begun = transaction.load("TRUNCATE TABLE");
-    lockTables.accept(begun);
+    lockTables.run();
     for (TableName table : tables) {
       if (begun.prepareTruncation(ids.applyAsLong(table)).isPresent() && mayExchange) {
         snapshots.outdate();

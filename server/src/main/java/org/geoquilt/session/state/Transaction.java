@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * each statement pins the latest snapshot, on top of which the load then puts its changes; while it
  * only reads, it holds nothing between statements. Under REPEATABLE READ the first snapshot stays.
  *
- * <p>Lone inserts take no table lock, and any lock can be lost. So it fails with 40001 rather than
+ * <p>Readers take no table lock, and any lock can be lost. So it fails with 40001 rather than
  * remove rows that it has not seen.
  */
 public final class Transaction implements AutoCloseable {
@@ -220,6 +220,11 @@ public final class Transaction implements AutoCloseable {
       snapshots.adopt(imported.share());
     }
     started = exported.started();
+  }
+
+  /** The committed version that the statement at hand reads, without the transaction's changes. */
+  public Snapshot base() {
+    return load == null ? snapshots.current() : load.base();
   }
 
   /** Its tables, for looking up names: rows that it has written may be missing. */

@@ -37,6 +37,19 @@ class TransactionLocksTest {
             }
 
             @Override
+            public boolean isContended(long table) {
+              return true;
+            }
+
+            @Override
+            public boolean tryShare(TransactionLocks transaction, long table, Runnable onGrant) {
+              return false;
+            }
+
+            @Override
+            public void contend(long transaction, List<Long> tables) {}
+
+            @Override
             public void release(LockRelease release) {
               releasedFrom.add(release.from());
             }

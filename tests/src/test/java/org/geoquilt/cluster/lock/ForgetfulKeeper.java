@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.lock;
 
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 
 /**
  * Makes a cluster lose every lock, by taking the keeper's place and granting all requests. One
@@ -44,6 +46,14 @@ public final class ForgetfulKeeper implements AutoCloseable {
               Duration.ofMinutes(1));
     }
     return keeper;
+  }
+
+  /** Runs statements that pass whatever locks others hold. */
+  public static void runPastLocks(TestCluster cluster, SqlClient client, String sql)
+      throws SQLException {
+    try (ForgetfulKeeper _ = takeOver(cluster)) {
+      client.run(sql);
+    }
   }
 
   private LockProtocol.Reply answer(LockProtocol.Call call) {
