@@ -8,13 +8,14 @@ rows of a table if no statement has updated or deleted any of them since, and mu
 import itertools
 import random
 
+from .cluster import GATEWAYS
+from .retention import is_old_enough
 from .unlabelled import Event, Events, Recorder, Violations, answered, create_once, violation
 from .wire import UNDECIDED, Connection, Failure
 
 EXPIRED = "72000"
 DENIED = "42501"
 KEPT_SNAPSHOTS = 2
-FAULTS_THAT_COST_HISTORY = ("fill_disk", "cramp_disk", "jump_clock")
 
 ROWS = "SELECT i, {0}, ST_Point(i * 37 % 340 - 170, (i + {0}) * 11 % 160 - 80) FROM generate_series(1, 400) i"
 SETUP = [
@@ -62,7 +63,7 @@ class Historian:
             sql = f"CALL system.restore_table('seasons', {restored})"
         else:
             sql = f"{self.draw.choice(CHANGES)}; {RING_CHANGE}; {DEN_CHANGE}".format(next(self.numbers))
-        change = self._run("season", sql)
+        change = self._run("season", sql, restored)
         moment = self.clients.request("moment", self._gateway(), _read_present, restored=None if change["error"] else restored)
         if not moment["error"]:
             self.versions.append(moment["result"]["version"])
@@ -75,7 +76,8 @@ class Historian:
 
     def _name(self, version: int) -> None:
         """The first snapshot stays to the end."""
-        if version not in self.versions[:-1] and not self._run("naming", f"CALL system.create_snapshot('s{version}', {version})")["error"]:
+        naming = f"CALL system.create_snapshot('s{version}', {version})"
+        if version not in self.versions[:-1] and not self._run("naming", naming, version)["error"]:
             self.named.append(version)
         if len(self.named) > KEPT_SNAPSHOTS:
             self._run("naming", f"CALL system.release_snapshot('s{self.named.pop(1)}')")
@@ -92,8 +94,8 @@ class Historian:
 
         self.clients.request("recollection", self._gateway(), send, version=version, by_name=by_name, as_visitor=as_visitor)
 
-    def _run(self, kind: str, sql: str) -> Event:
-        return self.clients.request(kind, self._gateway(), lambda connection: connection.run(sql), sql=sql)
+    def _run(self, kind: str, sql: str, version: int | None = None) -> Event:
+        return self.clients.request(kind, self._gateway(), lambda connection: connection.run(sql), sql=sql, version=version)
 
     def _gateway(self) -> str:
         return self.draw.choice(self.clients.gateways)
@@ -163,7 +165,12 @@ def _follows_doubt(moment: Event, events: Events) -> bool:
 
 
 def _may_have_expired(read: Event, events: Events) -> bool:
-    """History gives way to a full disk, and a clock that is a day ahead makes it look old. A run may also shorten it."""
-    if events["run"][0].get("history"):
+    """History gives way to workers' full disks, and a wrong clock at a gateway or coordinator makes it look old."""
+    moments = [moment for moment in answered(events["moment"]) if moment["result"]["version"] == read.get("version")]
+    if moments and is_old_enough(events["run"][0], read, moments):
         return True
-    return any(fault["name"] in FAULTS_THAT_COST_HISTORY and fault["end"] < read["end"] for fault in events["fault"])
+    return any(_costs_history(fault) and fault["end"] < read["end"] for fault in events["fault"])
+
+
+def _costs_history(fault: Event) -> bool:
+    return fault["name"] in (["jump_clock"] if fault["node"] in GATEWAYS else ["fill_disk", "cramp_disk"])

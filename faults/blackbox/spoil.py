@@ -12,7 +12,7 @@ from .unlabelled import Event, Events, answered
 from .wire import CONFLICT, DEADLOCK, UNAVAILABLE
 
 KINDS = ("transfer", "accounts", "registration", "permits", "draw", "tickets", "finished", "season", "naming", "moment", "recollection",
-         "fault")
+         "fault", "run")
 
 
 def _last_rows(events: Events, kind: str) -> list[list[int]]:
@@ -131,6 +131,12 @@ def named_snapshot_expires(events: Events) -> None:
     next(read for read in events["recollection"] if read["by_name"])["error"] = [EXPIRED, ""]
 
 
+def young_version_expires(events: Events) -> None:
+    events["run"][0]["history"] = "7d"
+    events["fault"].clear()
+    next(read for read in events["recollection"] if not read["by_name"])["error"] = [EXPIRED, ""]
+
+
 SPOILERS: dict[Callable[[Events], None], str] = {
     update_is_lost: "no update is lost or doubled",
     key_is_doubled: "every snapshot has each key once",
@@ -153,6 +159,7 @@ SPOILERS: dict[Callable[[Events], None], str] = {
     changed_row_shows_in_the_past: "the past reads as it did, under today's rights",
     unchanged_row_is_hidden_in_the_past: "the past reads as it did, under today's rights",
     named_snapshot_expires: "history is kept",
+    young_version_expires: "history is kept",
 }
 
 

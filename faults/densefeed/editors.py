@@ -3,17 +3,15 @@
 import itertools
 from collections.abc import Callable, Iterator
 
-from blackbox import wire
+from blackbox import retention, wire
 
-from . import model
+from . import locks, model
 from .clients import Client, Event
 
 Findings = Iterator[tuple[str, Event]]
 EXPIRED = "72000"
 REQUESTS = ["moment", "naming", "recollection", "widening", "defaults", "transfer", "balances"]
 ACCOUNTS = 3
-COMMITTER_BACKOFF_SECONDS = 60  # Gateways can disagree for this long about which of them keeps the locks.
-EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")  # No fault of workers may cost a lock.
 QUESTIONS = [
     model.DIGESTS,
     *(model.JOIN.format(table, model.WRITERS) for table in model.TABLES),
@@ -48,7 +46,8 @@ def _look_back(client: Client) -> None:
         moment = _send(client, "moment", texts)
         if not moment["error"] and (version := moment["answers"][1][0][0]) not in versions:
             versions.append(version)
-            if len(versions) % 5 == 2 and not _send(client, "naming", [f"CALL system.create_snapshot('s{version}', {version})"])["error"]:
+            naming = f"CALL system.create_snapshot('s{version}', {version})"
+            if len(versions) % 5 == 2 and not _send(client, "naming", [naming], as_of=version)["error"]:
                 named.append(f"s{version}")
         if len(named) > 3:
             _send(client, "naming", [f"CALL system.release_snapshot('{named.pop(1)}')"])
@@ -87,18 +86,14 @@ def _transfer(client: Client) -> None:
 
 def is_excused(event: Event, events: dict[str, list[Event]]) -> bool:
     """Returns whether the record has a documented cause for this request's 40001 or 72000."""
-
-    def beside(kind: str) -> list[Event]:
-        return [other for other in events[kind] if other["begin"] < event["end"] and event["begin"] < other["end"]]
-
     if event["error"][0] == EXPIRED:
-        return bool(events["run"][0].get("history")) and (event["kind"] == "naming" or event.get("as_of", "").isdigit())
+        moments = [moment for moment in events["moment"] if not moment["error"] and moment["answers"][1][0][0] == event.get("as_of")]
+        return bool(moments) and retention.is_old_enough(events["run"][0], event, moments)
     if event["error"][0] != wire.CONFLICT:
         return False
     if event["kind"] == "transfer":
-        harmful = [played for played in events["played"] if played["name"].startswith(EPISODES_THAT_HARM_GATEWAYS)]
-        return any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
-    return event["kind"] == "write" and bool(beside("widening"))
+        return locks.explains_conflict(event, events)
+    return event["kind"] == "write" and any(locks.overlap(event, widening) for widening in events["widening"])
 
 
 def violations(events: dict[str, list[Event]]) -> Findings:

@@ -6,16 +6,16 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from blackbox.cluster import GATEWAYS
 from blackbox.wire import PATIENCE_SECONDS
 
 from .clients import Client, Feed
-from .editors import EPISODES_THAT_HARM_GATEWAYS
 
 SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # The gateway with the shortest name commits.
+EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
     committer_is_unheard disk_hangs move_is_interrupted sender_is_killed sender_is_paused sender_is_cut_off sender_is_unheard""".split()
@@ -52,25 +52,28 @@ class Episodes:
         pid = self.cluster.pids(node)[-1]
         for seconds in (2.9, 3.3, 7):  # The senders fence a committer off after 3 s.
             self.history.tell("fault", what="pause the gateway", nodes=[node])
-            os.kill(pid, signal.SIGSTOP)
-            time.sleep(seconds)
-            os.kill(pid, signal.SIGCONT)
+            with self._gateways_apart():
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(seconds)
+                os.kill(pid, signal.SIGCONT)
             time.sleep(3)
         return [gateway for gateway in GATEWAYS if gateway != node]
 
     def committer_is_cut_off(self, node: str = COMMITTER) -> None:
         self.history.tell("fault", what="isolate", nodes=[node])
-        self.cluster.network("isolate", node)
-        time.sleep(10)
-        self.cluster.network("heal")
+        with self._gateways_apart():
+            self.cluster.network("isolate", node)
+            time.sleep(10)
+            self.cluster.network("heal")
 
     def committer_is_unheard(self, link: tuple[str, str] = (COMMITTER, SENDER)) -> None:
         """It goes on committing, and one gateway hears none of its answers."""
         for _ in range(2):
             self.history.tell("fault", what="cut one way", nodes=link)
-            self.cluster.network("cut", *link)
-            time.sleep(7)
-            self.cluster.network("heal")
+            with self._gateways_apart():
+                self.cluster.network("cut", *link)
+                time.sleep(7)
+                self.cluster.network("heal")
             time.sleep(3)
 
     def sender_is_killed(self) -> list[str]:
@@ -149,7 +152,9 @@ class Episodes:
         time.sleep(5)
 
     def leader_is_paused(self) -> None:
-        self._pause(self._leader())
+        leader = self._leader()
+        with self._gateways_apart():
+            self._pause(leader)
 
     def worker_is_drained(self) -> list[str]:
         (worker,) = self._workers(1)
@@ -176,6 +181,12 @@ class Episodes:
         self._await(worker, lambda: bool(self._ask(GATEWAYS[-1], f"SELECT 1 FROM system.workers WHERE name = '{worker}' AND state = 'up'")))
         self._ask(GATEWAYS[-1], "CALL system.rebalance()")
         return GATEWAYS
+
+    @contextlib.contextmanager
+    def _gateways_apart(self) -> Iterator[None]:
+        begin = self.history.now()
+        yield
+        self.history.add("apart", begin=begin)
 
     def _workers(self, count: int) -> list[str]:
         """Workers that share a tile."""

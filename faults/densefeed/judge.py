@@ -195,6 +195,15 @@ def notices_spoiling(events: Events) -> bool:
         good = [event for event in record[kind] if not event["error"] and (kind == "write" or any(event["answers"]))]
         return good[len(good) // 2]
 
+    def conflict_after_healing(record: Events) -> None:
+        healed = max(played["end"] for played in record["played"])
+        conflict = {"begin": healed + 1, "end": healed + 2, "attempt": -1, "accounts": [-1, -2], "error": [wire.CONFLICT, ""]}
+        record["transfer"].append(middle(record, "transfer") | conflict)
+
+    def expire_early(record: Events) -> None:
+        record["run"][0]["history"] = "7d"
+        next(read for read in record["recollection"] if read["as_of"].isdigit())["error"] = [editors.EXPIRED, ""]
+
     first_read = next(event for event in events["read"] if event["answers"])
     spoilers: dict[str, Callable[[Events], object]] = {
         "a refused load is stored": lambda record: middle(record, "write").update(error=[wire.UNAVAILABLE, ""], gateway=""),
@@ -212,6 +221,8 @@ def notices_spoiling(events: Events) -> bool:
             "the past changes": lambda record: middle(record, "recollection")["answers"][3].pop(),
             "a transfer is lost": lambda record: middle(record, "balances")["answers"][2].pop(),
             "two updates change one row version": lambda record: record["transfer"].append(middle(record, "transfer")),
+            "a lock is lost after the cluster has healed": conflict_after_healing,
+            "a young version expires": expire_early,
             "a row lacks a default": lambda record: record["defaults"][0].update(error=None, answers=[[["1"]]]),
         }
     before, missed = len(Judge(events).violations), 0
