@@ -13,8 +13,8 @@ import org.geoquilt.sql.statement.Statement;
  *
  * <p>The rule outlasts the block. QGIS answers a failed read with ROLLBACK, tells its user nothing,
  * and goes on as if the block were open: it sets a savepoint before each write, and commits. So the
- * loss is forgotten only when the client shows that it knows, by a BEGIN or by a write for which it
- * has set no savepoint.
+ * loss is forgotten only at a BEGIN. A write for which the client has set no savepoint ends the
+ * refusals too, but only until a SAVEPOINT shows that it still takes the block for open.
  */
 final class LostWrites {
   /** Whether the client has sent a write in the transaction at hand, whatever then came of it. */
@@ -29,8 +29,14 @@ final class LostWrites {
   /** The error that cost an earlier block its writes, or null. */
   private String loss;
 
-  /** Whether a SAVEPOINT has shown since then that the client takes that block for open. */
-  private boolean seemsOpen;
+  /** What the client's statements since then have shown that it believes of that block. */
+  private Belief belief = Belief.UNKNOWN;
+
+  private enum Belief {
+    UNKNOWN,
+    OPEN,
+    ENDED
+  }
 
   void noteSent(Statement statement) {
     sentWrite |= isWrite(statement);
@@ -65,7 +71,7 @@ final class LostWrites {
   /** Says that the transaction at hand has ended, and whether it was a block that failed. */
   void endTransaction(boolean failedBlock) {
     if (failedBlock && sentWrite && couldWrite) {
-      loss = error;
+      remember(error);
     }
     sentWrite = false;
     error = null;
@@ -73,30 +79,34 @@ final class LostWrites {
 
   /** Says that the COMMIT of a block with writes has failed, and has stored nothing. */
   void noteFailedCommit(SqlException failure) {
-    loss = failure.getMessage();
+    remember(failure.getMessage());
+  }
+
+  private void remember(String cause) {
+    loss = cause;
+    belief = Belief.UNKNOWN;
   }
 
   void noteSavepoint() {
-    seemsOpen = loss != null;
+    belief = Belief.OPEN;
   }
 
   void forgetLoss() {
     loss = null;
-    seemsOpen = false;
   }
 
   /** Refuses a write that the client takes for a part of the lost block. It would commit alone. */
   void admit(Statement statement) {
     if (isWrite(statement)) {
-      if (seemsOpen) {
+      if (belief == Belief.OPEN) {
         checkCanCommit();
       }
-      forgetLoss();
+      belief = Belief.ENDED;
     }
   }
 
   void checkCanCommit() {
-    if (loss != null) {
+    if (loss != null && belief != Belief.ENDED) {
       throw new SqlException(
           SqlState.TRANSACTION_ROLLBACK,
           "the transaction was rolled back, because of an earlier error: " + loss,

@@ -9,6 +9,8 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CursorsTest {
   private static final TestCluster CLUSTER = new TestCluster(2);
@@ -86,8 +88,9 @@ class CursorsTest {
     }
   }
 
-  @Test
-  void aCommitAfterTheRollbackOfAFailedReadFails() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitAfterTheRollbackOfAFailedReadFails(boolean writesAlone) throws SQLException {
     try (SqlClient qgis = new SqlClient(CLUSTER.connect());
         SqlClient bob = new SqlClient(CLUSTER.connect());
         ForgetfulKeeper _ = ForgetfulKeeper.takeOver(CLUSTER)) {
@@ -96,10 +99,13 @@ class CursorsTest {
       bob.run("UPDATE edited SET n = 3");
       assertThat(qgis.failure("DECLARE c CURSOR WITH HOLD FOR TABLE edited")).isEqualTo("40001");
       qgis.run("ROLLBACK");
+      if (writesAlone) {
+        qgis.run("UPDATE edited SET n = 4");
+      }
       assertThat(qgis.failure("SAVEPOINT s")).isEqualTo("25P01");
       qgis.run("ROLLBACK");
       assertThat(qgis.failure("UPDATE edited SET n = 5")).isEqualTo("40000");
-      assertThat(qgis.run("TABLE edited")).containsExactly("3");
+      assertThat(qgis.run("TABLE edited")).containsExactly(writesAlone ? "4" : "3");
       assertThat(qgis.failure("COMMIT")).isEqualTo("40000");
       qgis.run("BEGIN; COMMIT; DROP TABLE edited; COMMIT");
     }
