@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Shows that the random tests find bugs: plants each patch of a folder in a copy of the last
+# Shows that the tests find bugs: plants each patch of a folder in a copy of the last
 # commit, and expects a test to fail. Run it from anywhere, with JAVA_HOME set to a JDK 25.
 set -euo pipefail
 case ${1:-} in
   exchanges) tests='ExchangesTest,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' ;;
-  storage) tests=StoreSimulationTest,RandomAppendsTest ;;
+  storage) tests=StoreSimulationTest,RandomAppendsTest,LateDiscardTest ;;
   *) echo "Usage: $0 exchanges | storage" >&2 && exit 2 ;;
 esac
 cd "$(dirname "$0")/../.."

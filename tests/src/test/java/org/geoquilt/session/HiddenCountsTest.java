@@ -59,17 +59,17 @@ class HiddenCountsTest extends RightsFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"999, 1", "50000, 50000"})
-  void testOnlySystemOfHiddenRowsCausesNoError(int dens, int woods) throws SQLException {
+  @CsvSource({"999, 1, '0, 0, 9, 9'", "50000, 50000, 'g / 1e3, 0, g / 1e3 + 0.01, 1'"})
+  void testOnlySystemOfHiddenRowsCausesNoError(int dens, int woods, String box) throws SQLException {
     administrator.run("DROP TABLE IF EXISTS dens, woods");
     createNests("dens", "NOT rare");
     administrator.run(
         """
         TRUNCATE dens;
         INSERT INTO dens SELECT g, 'lynx', true, ST_Point(g, g, 32633) FROM generate_series(1, %d) g;
-        CREATE TABLE woods AS SELECT ST_MakeEnvelope(g / 1e3, 0, g / 1e3 + 0.01, 1, 4326) AS geom FROM generate_series(1, %d) g
+        CREATE TABLE woods AS SELECT ST_MakeEnvelope(%s, 4326) AS geom FROM generate_series(1, %d) g
         """
-            .formatted(dens, woods));
+            .formatted(dens, box, woods));
 
     assertThat(
             leo.run(
