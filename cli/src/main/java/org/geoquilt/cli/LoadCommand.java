@@ -39,8 +39,9 @@ import picocli.CommandLine.Spec;
     name = "load",
     description = {
       "Load Shapefile, GeoPackage, GeoParquet, CSV, GeoJSON or FlatGeobuf files into a table, all or nothing.",
-      "A new table gets the files' columns, and their geometry as geom. CSV needs a header, and WKT"
-          + " or a longitude and a latitude; it may be separated by tabs or semicolons, and end in .gz."
+      "A new table gets the files' columns, and their geometry as geom. CSV needs a header. Its"
+          + " geometry, if any, is WKT or a longitude and a latitude. It may be separated by commas,"
+          + " tabs, semicolons or bars, and end in .gz."
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -60,7 +60,8 @@ class HiddenCountsTest extends RightsFixture {
 
   @ParameterizedTest
   @CsvSource({"999, 1, '0, 0, 9, 9'", "50000, 50000, 'g / 1e3, 0, g / 1e3 + 0.01, 1'"})
-  void testOnlySystemOfHiddenRowsCausesNoError(int dens, int woods, String box) throws SQLException {
+  void testOnlySystemOfHiddenRowsCausesNoError(int dens, int woods, String box)
+      throws SQLException {
     administrator.run("DROP TABLE IF EXISTS dens, woods");
     createNests("dens", "NOT rare");
     administrator.run(
