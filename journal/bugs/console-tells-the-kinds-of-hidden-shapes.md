@@ -11,5 +11,3 @@
 **Test.** `ConsoleTest.testListOfTablesDoesNotTellTheKindsOfHiddenShapes` failed without the fix.
 
 **Cost.** Such a role gets fewer example queries for a column that declares no kind.
-
-**Left.** The SRID of a column that declares none still comes from all rows.

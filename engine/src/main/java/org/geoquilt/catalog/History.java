@@ -91,8 +91,13 @@ public record History(
             .toList());
   }
 
-  static boolean isLoadersStagingTable(Table table) {
-    return LOADERS_STAGING_TABLE.matcher(table.name()).matches();
+  /** A table that has had another name is none, or a rename could erase anybody's past. */
+  boolean isLoadersStagingTable(Table table) {
+    return LOADERS_STAGING_TABLE.matcher(table.name()).matches()
+        && revisions.stream()
+            .filter(revision -> revision.oid() == table.oid())
+            .flatMap(revision -> revision.before().stream())
+            .allMatch(earlier -> earlier.name().equals(table.name()));
   }
 
   static boolean isTemporary(CatalogObject object, Namespace namespace) {
@@ -243,17 +248,16 @@ public record History(
             .toList());
   }
 
-  /** Sets {@link Revision#alteredFirst} for the objects that a version's commit has dropped so. */
-  public History withAlteredDrops(long version, Set<Long> oids) {
-    return oids.isEmpty()
+  /** Sets {@link Revision#last} for the objects that a version's commit has dropped so. */
+  public History withAlteredDrops(long version, Map<Long, CatalogObject> lastStates) {
+    return lastStates.isEmpty()
         ? this
         : withRevisions(
             revisions.stream()
                 .map(
                     each ->
-                        each.version() == version && oids.contains(each.oid())
-                            ? new Revision(
-                                version, each.oid(), each.before(), each.keepsRows(), true)
+                        each.version() == version && lastStates.containsKey(each.oid())
+                            ? each.withLast(lastStates.get(each.oid()))
                             : each)
                 .toList());
   }
@@ -274,7 +278,7 @@ public record History(
                         each.oid(),
                         each.before().map(disown),
                         each.keepsRows(),
-                        each.alteredFirst()))
+                        each.last()))
             .toList());
   }
 

@@ -199,7 +199,7 @@ public final class PastSnapshot {
   public List<String> gaps() {
     return Stream.concat(
             tablesWithoutRows().stream()
-                .filter(table -> !History.isLoadersStagingTable(table))
+                .filter(table -> !present.history().isLoadersStagingTable(table))
                 .map(
                     table ->
                         "lacks the table %s.%s and its views"

@@ -15,17 +15,17 @@ import org.geoquilt.storage.layer.ChangeLog;
  * @param before empty if the commit created the object
  * @param keepsRows whether the commit took the table's rows out of use, and they are still stored.
  *     Otherwise the table's log has only the storage and the floor, which say where to find them
- * @param alteredFirst whether the commit dropped the object after changing its rights or its text,
- *     so that {@code before} is not its last state
+ * @param last the object as it was dropped, without rows, if the commit had first changed its
+ *     rights or its text. Open cursors go by it, and no undo does
  */
 public record Revision(
     long version,
     long oid,
     Optional<CatalogObject> before,
     boolean keepsRows,
-    boolean alteredFirst) {
+    Optional<CatalogObject> last) {
   public Revision(long version, long oid, Optional<CatalogObject> before, boolean keepsRows) {
-    this(version, oid, before, keepsRows, false);
+    this(version, oid, before, keepsRows, Optional.empty());
   }
 
   /** Returns the record of a change, unless it changed only rows, which need none. */
@@ -74,13 +74,18 @@ public record Revision(
     return with(table.withCommitted(CommittedRows.none(table.id()).withLog(none)), false);
   }
 
-  Revision with(Table table, boolean withRows) {
+  Revision withLast(CatalogObject state) {
     return new Revision(
         version,
         oid,
-        Optional.of(table.withStatistics(TableStatistics.NONE)),
-        withRows,
-        alteredFirst);
+        before,
+        keepsRows,
+        new Revision(version, oid, Optional.of(state), false).withoutRows().before);
+  }
+
+  Revision with(Table table, boolean withRows) {
+    return new Revision(
+        version, oid, Optional.of(table.withStatistics(TableStatistics.NONE)), withRows, last);
   }
 
   /** A table's own hash is dear, and these two tell records apart. */
@@ -95,7 +100,7 @@ public record Revision(
         && version == that.version
         && oid == that.oid
         && keepsRows == that.keepsRows
-        && alteredFirst == that.alteredFirst
+        && last.equals(that.last)
         && before.equals(that.before);
   }
 }

@@ -123,8 +123,8 @@ public final class Console implements AutoCloseable {
   private void serve(ConsoleRequest request, AccessControl access, ConsoleSession session)
       throws IOException {
     switch (request.method() + " " + request.path()) {
-      case "GET /api/tables" -> request.answer(overview(access));
-      case "GET /api/system" -> request.answer(systemTable(request, access));
+      case "GET /api/tables" -> request.answer(overview(access, session));
+      case "GET /api/system" -> request.answer(systemTable(request, access, session));
       case "GET /api/tile" -> tile(request, access, session);
       case "POST /api/stop" -> request.answer(stop(request, access));
       case "POST /api/run" -> run(request, session.admitted(request));
@@ -153,21 +153,25 @@ public final class Console implements AutoCloseable {
     return services.driver().stop(id, access.name(), access.holds(Role.ADMINISTRATOR));
   }
 
-  private Overview overview(AccessControl access) {
+  private Overview overview(AccessControl access, ConsoleSession session) {
     try (SnapshotPin pin = access.pin()) {
       Namespace namespace = pin.snapshot().namespace();
       List<MapLayer> tables =
           namespace.tables().stream()
               .filter(table -> !namespace.isTemporary(table))
               .filter(table -> MapLayer.isShown(table, namespace, access.authority()))
-              .map(table -> MapLayer.of(table, pin.snapshot(), access.authority()))
+              .map(
+                  table ->
+                      MapLayer.of(
+                          table, pin.snapshot(), access.authority(), session.reprojection()))
               .toList();
       return new Overview(tables, ExampleQuery.over(tables));
     }
   }
 
   /** Not through SQL: a page that polls would push everybody's queries out of the log. */
-  private Listing systemTable(ConsoleRequest request, AccessControl access) {
+  private Listing systemTable(
+      ConsoleRequest request, AccessControl access, ConsoleSession session) {
     access.refresh();
     access.require(Optional.of(Role.READER));
     String name = request.parameter("table");
@@ -178,7 +182,7 @@ public final class Console implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> SqlException.noSuchTable("system." + name))
                 .table();
-    JsonRows cells = new JsonRows(table.columns());
+    JsonRows cells = new JsonRows(table.columns(), session.reprojection());
     return new Listing(cells.headings(), cells.of(table.rows().get()));
   }
 
@@ -188,7 +192,7 @@ public final class Console implements AutoCloseable {
     MapTile tile = new MapTile(request.number("z"), request.number("x"), request.number("y"));
     MapLayer layer;
     try (SnapshotPin pin = access.pin()) {
-      layer = MapLayer.named(name, pin.snapshot(), access.authority());
+      layer = MapLayer.named(name, pin.snapshot(), access.authority(), session.reprojection());
     }
     request.answer(VectorTile.MEDIA_TYPE, new TileRenderer(session, layer, tile).draw());
   }

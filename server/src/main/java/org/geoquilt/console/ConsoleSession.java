@@ -4,11 +4,15 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
@@ -20,6 +24,7 @@ import org.geoquilt.session.SessionListener;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.state.GatewayServices;
+import org.geoquilt.session.statement.AddedSystems;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
@@ -38,7 +43,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
   private final Session session;
   private final GatewayServices services;
   private final AccessControl access;
+  private final InetSocketAddress peer;
   private final Runnable whenClosed;
+  private final Reprojection reprojection = new Reprojection(this::addedSystems);
   private final List<String> notices = new ArrayList<>();
   private volatile Runnable hangUpSoon = () -> {};
 
@@ -46,6 +53,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
       GatewayServices services, AccessControl access, InetSocketAddress peer, Runnable whenClosed) {
     this.services = services;
     this.access = access;
+    this.peer = peer;
     this.session = new Session(services, access, STARTUP, peer, this);
     this.whenClosed = whenClosed;
     session.beginWork();
@@ -92,7 +100,40 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     return read(parse(sql).getFirst());
   }
 
-  private List<Object[]> read(Command command) {
+  /**
+   * Returns the added reference systems. This session may have a result open, so another reads
+   * them.
+   */
+  AddedDefinitions addedSystems() {
+    if (services
+        .catalog()
+        .latest()
+        .namespace()
+        .relation(Schema.PUBLIC.oid(), AddedSystems.TABLE.name())
+        .isEmpty()) {
+      return AddedDefinitions.NONE;
+    }
+    AccessControl same =
+        new AccessControl(
+            services.catalog(), services.catalog().users().known().named(access.name()));
+    try (ConsoleSession aside = new ConsoleSession(services, same, peer, () -> {})) {
+      return AddedDefinitions.among(
+          aside.read(AddedDefinitions.QUERY).stream()
+              .map(row -> Stream.of(row).map(value -> Objects.toString(value, null)).toList())
+              .toList());
+    } catch (SqlException failure) {
+      if (!failure.blamesStatement()) {
+        throw failure;
+      }
+      return AddedDefinitions.NONE;
+    }
+  }
+
+  Reprojection reprojection() {
+    return reprojection;
+  }
+
+  List<Object[]> read(Command command) {
     List<Object[]> all = new ArrayList<>();
     StatementResult.Rows rows = (StatementResult.Rows) execute(command);
     try (BatchSource _ = rows.source()) {

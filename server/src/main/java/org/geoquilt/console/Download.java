@@ -27,7 +27,7 @@ final class Download {
       RowWriter file =
           format.equals("csv")
               ? new SpreadsheetOutput(rows.columns(), out)
-              : new GeoJsonOutput(rows.columns(), out);
+              : new GeoJsonOutput(rows.columns(), session.addedSystems(), out);
       for (; batch != null; batch = session.next(rows)) {
         Batch flat = batch.flat();
         var _ = session.withSettings(() -> write(flat, file));

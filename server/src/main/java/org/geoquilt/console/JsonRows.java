@@ -31,7 +31,10 @@ final class JsonRows {
   private final List<Column> columns;
   private final GeometryConversions shapes = new GeometryConversions();
 
-  JsonRows(List<Column> columns) {
+  private final Reprojection reprojection;
+
+  JsonRows(List<Column> columns, Reprojection reprojection) {
+    this.reprojection = reprojection;
     this.columns = columns;
   }
 
@@ -76,21 +79,17 @@ final class JsonRows {
   }
 
   /** A shape without a reference system is taken for degrees only if all of it can be. */
-  private static boolean isOnEarth(Geometry geometry) {
-    return switch (geometry.getSRID()) {
-      case 0 -> DEGREES.contains(Box.of(geometry)) && EARTH.intersects(Box.of(geometry));
-      case Geometries.WGS_84 -> EARTH.intersects(Box.of(geometry));
-      default -> true;
-    };
+  private static boolean isOnEarth(Box degrees, int srid) {
+    return EARTH.intersects(degrees) && (srid != 0 || DEGREES.contains(degrees));
   }
 
   private String drawable(Geometry geometry) {
+    if (geometry.isEmpty() || !GeoJsonOutput.hasFiniteOrdinates(geometry)) {
+      return null;
+    }
     try {
-      return !geometry.isEmpty()
-              && GeoJsonOutput.hasFiniteOrdinates(geometry)
-              && isOnEarth(geometry)
-          ? shapes.asGeoJson(geometry)
-          : null;
+      Geometry lonLat = reprojection.transform(geometry, Geometries.WGS_84);
+      return isOnEarth(Box.of(lonLat), geometry.getSRID()) ? shapes.asGeoJson(lonLat) : null;
     } catch (SqlException _) {
       // The row is still right, and the page says how many rows are not on the map.
       return null;

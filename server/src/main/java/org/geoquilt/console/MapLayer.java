@@ -1,7 +1,7 @@
 package org.geoquilt.console;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
@@ -18,6 +18,7 @@ import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.session.Command;
 
 /**
  * A table as the console shows it.
@@ -29,14 +30,32 @@ import org.geoquilt.geometry.GeometrySummary;
  */
 record MapLayer(
     String name, Long rows, String revision, List<RunEvent.Heading> columns, Place place) {
+  /** What a place's SRID says. It is 0 if only rows that may be hidden could tell it. */
+  enum Systems {
+    KNOWN,
+    ONE_UNTOLD,
+    SEVERAL_UNTOLD
+  }
+
   /**
    * The column that a table is drawn by.
    *
    * @param extent in longitude and latitude
    * @param points whether it holds nothing else
    * @param areas whether it holds any polygon
+   * @param systems it tells of hidden rows, and so stays on the server
    */
-  record Place(RunEvent.Heading column, int srid, double[] extent, boolean points, boolean areas) {
+  record Place(
+      RunEvent.Heading column,
+      int srid,
+      double[] extent,
+      boolean points,
+      boolean areas,
+      @JsonIgnore Systems systems) {
+    Place in(int known) {
+      return new Place(column, known, extent, points, areas, Systems.KNOWN);
+    }
+
     Box box() {
       return new Box(extent[0], extent[1], extent[2], extent[3]);
     }
@@ -49,7 +68,8 @@ record MapLayer(
   }
 
   /** Fails with 42P01 unless a lasting table or view has this {@link ListedName}. */
-  static MapLayer named(String text, Snapshot snapshot, Authority viewer) {
+  static MapLayer named(
+      String text, Snapshot snapshot, Authority viewer, Reprojection reprojection) {
     Namespace namespace = snapshot.namespace();
     ListedName name = ListedName.parse(text);
     return namespace
@@ -57,8 +77,27 @@ record MapLayer(
         .filter(schema -> !schema.isTemporary())
         .flatMap(schema -> namespace.relation(schema.oid(), name.name()))
         .flatMap(relation -> namespace.table(relation.oid()))
-        .map(table -> of(table, snapshot, viewer))
+        .map(table -> of(table, snapshot, viewer, reprojection))
         .orElseThrow(() -> SqlException.noSuchTable(text));
+  }
+
+  /** Returns this layer with the SRID of the rows that the session sees, if those have just one. */
+  MapLayer asSeenBy(ConsoleSession session) {
+    if (place.systems() == Systems.KNOWN) {
+      return this;
+    }
+    String srids = "ST_SRID(%1$s) FROM %2$s WHERE %1$s IS NOT NULL".formatted(place.sql(), sql());
+    String ofAll = "SELECT DISTINCT " + srids;
+    // Any row will do if all have one system. The viewer can read the logged text, so it is the
+    // same.
+    String query = place.systems() == Systems.ONE_UNTOLD ? "SELECT " + srids + " LIMIT 1" : ofAll;
+    List<Object[]> seen =
+        session.read(new Command(session.parse(query).getFirst().statement(), ofAll));
+    Place placed =
+        seen.size() > 1
+            ? place
+            : place.in(seen.isEmpty() ? 0 : ((Long) seen.getFirst()[0]).intValue());
+    return new MapLayer(name, rows, revision, columns, placed);
   }
 
   /** Its name in SQL. */
@@ -72,7 +111,7 @@ record MapLayer(
   }
 
   /** Fails with 42501 unless the table {@link #isShown}. */
-  static MapLayer of(Table table, Snapshot snapshot, Authority viewer) {
+  static MapLayer of(Table table, Snapshot snapshot, Authority viewer, Reprojection reprojection) {
     Namespace namespace = snapshot.namespace();
     if (!isShown(table, namespace, viewer)) {
       throw Authority.denied(table);
@@ -85,7 +124,7 @@ record MapLayer(
             ? null
             : hidesRows
                 ? anywhere(table.columns().get(tiled), table.geometry())
-                : place(columns.get(tiled), table.geometry());
+                : place(columns.get(tiled), table.geometry(), reprojection);
     return new MapLayer(
         new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
         table.storesRows() ? Long.valueOf(hidesRows ? -1 : table.rows()) : null,
@@ -97,39 +136,39 @@ record MapLayer(
         place);
   }
 
-  /** The summary covers hidden rows too, so it only stands in for an SRID that is not declared. */
+  /** The summary covers hidden rows too, so its viewer is told only what the column declares. */
   private static Place anywhere(Column column, GeometrySummary summary) {
     TypeModifiers.Shape declared =
         TypeModifierText.parse(column) instanceof TypeModifiers.Shape shape
             ? shape
             : new TypeModifiers.Shape(null, Dimensions.XY, 0);
-    Set<Integer> srids = declared.srid() == 0 ? summary.srids() : Set.of(declared.srid());
+    Systems untold = summary.srids().size() == 1 ? Systems.ONE_UNTOLD : Systems.SEVERAL_UNTOLD;
     Box world = MapTile.WORLD;
     double[] extent = {world.minX(), world.minY(), world.maxX(), world.maxY()};
-    return srids.size() != 1
-        ? null
-        : new Place(
-            JsonRows.heading(column),
-            srids.iterator().next(),
-            extent,
-            declared.kind() == GeometryType.POINT,
-            declared.kind() == GeometryType.POLYGON
-                || declared.kind() == GeometryType.MULTIPOLYGON);
+    return new Place(
+        JsonRows.heading(column),
+        declared.srid(),
+        extent,
+        declared.kind() == GeometryType.POINT,
+        declared.kind() == GeometryType.POLYGON || declared.kind() == GeometryType.MULTIPOLYGON,
+        declared.srid() == 0 ? untold : Systems.KNOWN);
   }
 
-  private static Place place(RunEvent.Heading column, GeometrySummary summary) {
+  private static Place place(
+      RunEvent.Heading column, GeometrySummary summary, Reprojection reprojection) {
     if (summary.srids().size() != 1) {
       return null;
     }
     int srid = summary.srids().iterator().next();
     try {
       Box box =
-          wrapped(new Reprojection().box(summary.extent(), srid, Geometries.WGS_84))
+          wrapped(reprojection.box(summary.extent(), srid, Geometries.WGS_84))
               .intersection(MapTile.WORLD);
       double[] extent = {box.minX(), box.minY(), box.maxX(), box.maxY()};
       return box.isEmpty()
           ? null
-          : new Place(column, srid, extent, summary.shapes() == 0, summary.area() > 0);
+          : new Place(
+              column, srid, extent, summary.shapes() == 0, summary.area() > 0, Systems.KNOWN);
     } catch (SqlException _) {
       // Its reference system is unknown. It can be queried all the same.
       return null;

@@ -155,7 +155,7 @@ final class QueryRun {
   /** Rows beyond those that are shown are still computed, unless nothing depends on them. */
   private String show(StatementResult.Rows rows, boolean canStopEarly) throws IOException {
     try (BatchSource _ = rows.source()) {
-      JsonRows cells = new JsonRows(rows.columns());
+      JsonRows cells = new JsonRows(rows.columns(), session.reprojection());
       send(new RunEvent.Start(cells.headings(), planOf(rows)));
       truncated = false;
       long computed = 0;

@@ -1,5 +1,9 @@
 package org.geoquilt.console;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.geoquilt.crs.AddedDefinitions;
+import org.geoquilt.crs.CrsTables;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.GeometryConversions;
@@ -13,7 +17,22 @@ final class Reprojection {
   /** A box's edges bend, so each is followed in about so many steps. */
   private static final int STEPS = 32;
 
-  private final GeometryConversions functions = new GeometryConversions();
+  private final GeometryConversions builtIn = new GeometryConversions();
+  private final Supplier<GeometryConversions> withAdded;
+
+  /** It asks for the added systems only when it meets one. */
+  Reprojection(Supplier<AddedDefinitions> added) {
+    withAdded = Suppliers.memoize(() -> new GeometryConversions(added.get()));
+  }
+
+  Geometry transform(Geometry shape, int srid) {
+    return (isBuiltIn(shape.getSRID()) && isBuiltIn(srid) ? builtIn : withAdded.get())
+        .transform(shape, srid);
+  }
+
+  private static boolean isBuiltIn(int srid) {
+    return isLonLat(srid) || CrsTables.isBuiltIn(srid);
+  }
 
   static boolean isLonLat(int srid) {
     return srid == 0 || srid == Geometries.WGS_84;
@@ -30,7 +49,7 @@ final class Reprojection {
       outline =
           Geometries.withSrid(Densifier.densify(outline, corners.getDiameter() / STEPS), from);
     }
-    Box result = Box.of(functions.transform(outline, to));
+    Box result = Box.of(transform(outline, to));
     return isLonLat(to) ? withWhatOutlinesMiss(result, box, from) : result;
   }
 
@@ -46,7 +65,7 @@ final class Reprojection {
   private boolean holdsPole(Box box, int srid, double latitude) {
     try {
       Geometry pole = Geometries.point(0, latitude, Geometries.WGS_84);
-      return box.intersects(Box.of(functions.transform(pole, srid)));
+      return box.intersects(Box.of(transform(pole, srid)));
     } catch (SqlException _) {
       // The system has no place for it.
       return false;

@@ -35,6 +35,9 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
   /** Shapes are simplified by this part of the window's width, which is less than a pixel. */
   private static final double DETAIL = 1.0 / 1024;
 
+  private static final String EACH_IN_DEGREES =
+      "ST_Transform(ST_SetSRID(%1$s, coalesce(nullif(ST_SRID(%1$s), 0), 4326)), 4326)";
+
   byte[] draw() {
     MapLayer.Place place = layer.place();
     // The extent of a projected table is only estimated in degrees, hence the slack.
@@ -46,7 +49,11 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
       return new VectorTile("rows").toBytes();
     }
     session.execute(Command.parse("SET application_name = 'console map'").getFirst());
-    int limit = place.points() ? MAX_POINTS : MAX_SHAPES;
+    return new TileRenderer(session, layer.asSeenBy(session), tile).draw(window);
+  }
+
+  private byte[] draw(Box window) {
+    int limit = layer.place().points() ? MAX_POINTS : MAX_SHAPES;
     List<Object[]> rows = read(window, shape -> selection(shape, window), "LIMIT " + (limit + 1));
     return (rows.size() <= limit ? features(rows) : density(window)).toBytes();
   }
@@ -74,8 +81,11 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
 
   private String within(Box window, int turn) {
     MapLayer.Place place = layer.place();
+    if (place.systems() != MapLayer.Systems.KNOWN) {
+      return meets(lonLat(turn), window, 0, Geometries.WGS_84);
+    }
     try {
-      Box own = new Reprojection().box(window, Geometries.WGS_84, place.srid());
+      Box own = session.reprojection().box(window, Geometries.WGS_84, place.srid());
       return meets(place.sql(), own, turn, place.srid());
     } catch (SqlException _) {
       // The window reaches beyond what the projection can show.
@@ -90,8 +100,11 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
 
   private String lonLat(int turn) {
     MapLayer.Place place = layer.place();
-    String shape =
-        turn == 0 ? place.sql() : "ST_Translate(%s, %d, 0)".formatted(place.sql(), -turn);
+    String column =
+        place.systems() == MapLayer.Systems.KNOWN
+            ? place.sql()
+            : EACH_IN_DEGREES.formatted(place.sql());
+    String shape = turn == 0 ? column : "ST_Translate(%s, %d, 0)".formatted(column, -turn);
     return Reprojection.isLonLat(place.srid()) ? shape : "ST_Transform(" + shape + ", 4326)";
   }
 

@@ -1,7 +1,8 @@
 package org.geoquilt.metadata;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Snapshot;
 
 /**
@@ -11,16 +12,17 @@ import org.geoquilt.catalog.Snapshot;
  * @param reliedOn the members on whose disks the decision counts. If one has restarted since it was
  *     read, the change is decided again.
  * @param restores whether its new definitions come from a backup
- * @param alteredDrops the oids of the objects that it drops after a change of their rights or text
+ * @param alteredDrops the last states, by oid, of the objects that it drops after a change of their
+ *     rights or text
  */
 public record CatalogChange(
-    Snapshot next, List<Member> reliedOn, boolean restores, Set<Long> alteredDrops) {
+    Snapshot next, List<Member> reliedOn, boolean restores, Map<Long, CatalogObject> alteredDrops) {
   public CatalogChange {
     reliedOn = List.copyOf(reliedOn);
   }
 
   public CatalogChange(Snapshot next, List<Member> reliedOn, boolean restores) {
-    this(next, reliedOn, restores, Set.of());
+    this(next, reliedOn, restores, Map.of());
   }
 
   public CatalogChange(Snapshot next, List<Member> reliedOn) {

@@ -103,8 +103,10 @@ final class HistoryMessages {
         CatalogProto.RevisionRun.Revision.newBuilder()
             .setVersion(revision.version())
             .setOid(revision.oid())
-            .setKeepsRows(revision.keepsRows())
-            .setAlteredFirst(revision.alteredFirst());
+            .setKeepsRows(revision.keepsRows());
+    if (revision.last().isPresent()) {
+      message.setLast(message(new Revision(0, 0, revision.last(), false)));
+    }
     switch (revision.before().orElse(null)) {
       case Table table ->
           message
@@ -147,7 +149,7 @@ final class HistoryMessages {
                     stored.getOid(),
                     before(stored),
                     stored.getKeepsRows(),
-                    stored.getAlteredFirst()))
+                    before(stored.getLast())))
         .toList();
   }
 

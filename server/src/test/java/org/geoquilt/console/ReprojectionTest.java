@@ -2,12 +2,13 @@ package org.geoquilt.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.geometry.Box;
 import org.junit.jupiter.api.Test;
 
 class ReprojectionTest {
   private static Box inDegrees(Box box, int srid) {
-    return new Reprojection().box(box, srid, 4326);
+    return new Reprojection(() -> AddedDefinitions.NONE).box(box, srid, 4326);
   }
 
   @Test

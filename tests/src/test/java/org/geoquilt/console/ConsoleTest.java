@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -514,5 +515,60 @@ class ConsoleTest {
                 "download?format=csv&" + id(),
                 "SELECT ST_Point(1, 2, 4326) AS g, 'Tokyo' AS geodeticdatum"))
         .endsWith("\nSRID=4326;POINT(1 2),Tokyo\n");
+  }
+
+  @Test
+  void testListOfTablesDoesNotTellTheSystemOfHiddenRows() throws IOException {
+    run("CREATE USER una PASSWORD 'u'");
+    run(
+        """
+        CREATE TABLE roosts (bird text, geom geometry); GRANT SELECT ON roosts TO una;
+        ALTER TABLE roosts ENABLE ROW LEVEL SECURITY; CREATE POLICY common ON roosts USING (bird = 'wren')
+        """);
+    Function<String, byte[]> asUna = target -> call(basic("una", "u"), target, null).body();
+    Supplier<List<JsonNode>> places =
+        () -> json(new String(asUna.apply("tables"), UTF_8)).findValues("place");
+    try {
+      List<JsonNode> before = places.get();
+      int wrens = 0;
+      for (String place : List.of("400000, 300000, 27700", "-200000, 6000000, 3857")) {
+        run("INSERT INTO roosts VALUES ('osprey', ST_Point(%s))".formatted(place));
+        assertThat(places.get()).isEqualTo(before);
+        run("INSERT INTO roosts VALUES ('wren', ST_Point(%s))".formatted(place));
+        assertThat(DecodedTile.of(asUna.apply("tile?table=roosts&z=1&x=0&y=0&" + id())).features())
+            .hasSize(++wrens);
+      }
+    } finally {
+      run("DROP TABLE roosts");
+    }
+  }
+
+  @Test
+  void testShapesInAnAddedSystemAreDrawnAndSaved() throws IOException {
+    run(
+        "INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (990001, '+proj=tmerc +lon_0=20 +lat_0=40 +datum=WGS84')");
+    run("CREATE TABLE pegs AS SELECT 1 AS id, ST_Point(0, 0, 990001) AS geom");
+    try {
+      assertThat(rows(run("TABLE pegs")).getFirst().findPath("coordinates").path(0).asDouble())
+          .isBetween(19.99, 20.01);
+      assertThat(
+              json(text("download?format=geojson&" + id(), "TABLE pegs"))
+                  .findPath("coordinates")
+                  .path(1)
+                  .asDouble())
+          .isBetween(39.99, 40.01);
+      assertThat(tile("pegs", 1, 1, 0).features()).hasSize(1);
+    } finally {
+      run("DROP TABLE pegs, spatial_ref_sys");
+    }
+  }
+
+  @Test
+  void testPointBeyondTheMapInAnotherDatumHasNoShape() {
+    assertThat(
+            rows(run("SELECT ST_Point(500000, 44, 4269), ST_Point(183.5, -44, 4167)"))
+                .getFirst()
+                .findValues("coordinates"))
+        .isEmpty();
   }
 }

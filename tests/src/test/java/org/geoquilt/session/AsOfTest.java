@@ -169,4 +169,13 @@ class AsOfTest {
     assertThat(history.read("staged", "TABLE " + staging)).containsExactly("2");
     history.commit("CALL system.release_snapshot('staged')");
   }
+
+  @Test
+  void testTableThatIsRenamedLikeAStagingTableKeepsItsPast() throws SQLException {
+    String before =
+        history.commit("CREATE TABLE disguised AS SELECT 1 AS n", "CREATE TABLE absorbing (n int)");
+    history.commit("ALTER TABLE disguised RENAME TO incoming_aaaaaaaaaaaa");
+    history.commit("CALL system.append('incoming_aaaaaaaaaaaa', 'absorbing')");
+    assertThat(history.read(before, "TABLE disguised")).containsExactly("1");
+  }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,12 +92,19 @@ class ResumedCursorTest extends RightsFixture {
   }
 
   @Test
-  @KnownBug(name = "anothers-revoke-stops-a-cursor", failsWith = "permission denied")
   void testCursorOutlivesADropThatComesWithAnothersRevoke() throws SQLException {
     declare("others");
 
     administrator.run("REVOKE ALL ON others_view FROM ann; DROP VIEW others_view");
 
     assertThat(leo.run("FETCH c")).containsExactly("2");
+  }
+
+  @Test
+  void testGranteesCursorOutlivesADropThatComesWithAnothersGrant() throws SQLException {
+    declare("shared");
+    administrator.run(
+        "GRANT SELECT ON shared, shared_view TO shared_keeper; DROP TABLE shared CASCADE");
+    assertThat(ann.run("FETCH c")).containsExactly("2");
   }
 }

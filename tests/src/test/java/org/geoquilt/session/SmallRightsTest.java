@@ -2,6 +2,7 @@ package org.geoquilt.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -133,6 +134,23 @@ class SmallRightsTest extends RightsFixture {
 
       assertThat(call(token, "GET", "system?table=coordinators").body())
           .contains("permission denied");
+    }
+  }
+
+  @Test
+  void testDuplicateKeyOfAnAuditedTableIsNotPrinted() throws SQLException {
+    administrator.run(
+        "CREATE TABLE tagged AS SELECT n, 'osprey' AS bird FROM generate_series(1, 2) n");
+    administrator.run(
+        "ALTER TABLE tagged ADD UNIQUE (n, bird); ALTER TABLE tagged SET (audit_reads = true)");
+    for (String sql :
+        List.of(
+            "ALTER TABLE tagged ADD UNIQUE (bird)",
+            "CREATE UNIQUE INDEX ON tagged (bird)",
+            "ALTER TABLE tagged SET (audit_reads = false); ALTER TABLE tagged ADD PRIMARY KEY (bird)")) {
+      assertThatThrownBy(() -> administrator.run(sql), sql)
+          .hasFieldOrPropertyWithValue("SQLState", "23505")
+          .hasMessageNotContaining("osprey");
     }
   }
 }

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
@@ -20,7 +20,6 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.Revision;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
@@ -221,9 +220,18 @@ public final class StatementRights {
   }
 
   /** Turning the audit off counts only once that has been committed, and so recorded. */
+  private boolean isAudited(CatalogObject object) {
+    return Stream.concat(Stream.of(object), states().flatMap(states -> states.now(object)).stream())
+        .anyMatch(each -> each.protection().has(Protection.Option.AUDIT_READS));
+  }
+
+  /** Whether an error may show the table's values. It leaves no record in the audit. */
+  public boolean canSeeInErrors(Table table, Namespace namespace) {
+    return canReadAll(table, namespace) && !isAudited(table);
+  }
+
   void noteRead(CatalogObject object) {
-    if (Stream.concat(Stream.of(object), states().flatMap(states -> states.now(object)).stream())
-        .anyMatch(each -> each.protection().has(Protection.Option.AUDIT_READS))) {
+    if (isAudited(object)) {
       auditedReads.add(object.oid());
     }
   }
@@ -260,15 +268,16 @@ public final class StatementRights {
     conditions.forEach(condition -> condition.accept(authority()));
     CommittedStates since =
         new CommittedStates(states().map(CommittedStates::latest).orElse(latest), latest);
-    UnaryOperator<CatalogObject> now =
+    Function<CatalogObject, Stream<CatalogObject>> now =
         object ->
-            since.isDropped(object) ? atItsEnd(object, latest) : since.withLatestRights(object);
-    needs.forEach((need, object) -> check(need, now.apply(object)));
-
+            since.isDropped(object)
+                ? atItsEnd(object, latest)
+                : Stream.of(since.withLatestRights(object));
+    needs.forEach((need, object) -> now.apply(object).forEach(state -> check(need, state)));
     if (!trusted.isEmpty()
         && !filters.keySet().stream()
             .map(needs::get)
-            .map(now)
+            .flatMap(now)
             .allMatch(table -> seesAllOf((Table) table, latest))) {
       trusted.values().forEach(text -> checkUnchanged(text, since));
     }
@@ -290,8 +299,11 @@ public final class StatementRights {
   private void checkUnchanged(CatalogObject text, CommittedStates since) {
     Optional<CatalogObject> then = since.then(text);
     if (then.isPresent()
-        && !CommittedStates.showSameRows(
-            then.get(), since.now(text).orElseGet(() -> atItsEnd(text, since.latest())))) {
+        && !since
+            .now(text)
+            .map(Stream::of)
+            .orElseGet(() -> atItsEnd(text, since.latest()))
+            .allMatch(state -> CommittedStates.showSameRows(then.get(), state))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for %s: it has been changed since the query began"
@@ -301,15 +313,15 @@ public final class StatementRights {
 
   /**
    * A cursor outlives its table under that table's last rights. Without those, only the owner's
-   * does.
+   * does. The rights before the dropping commit count too, since CASCADE may remove a policy first.
    */
-  private CatalogObject atItsEnd(CatalogObject object, Snapshot latest) {
+  private Stream<CatalogObject> atItsEnd(CatalogObject object, Snapshot latest) {
     return latest.history().revisions().reversed().stream()
         .filter(revision -> revision.oid() == object.oid())
         .findFirst()
-        .filter(revision -> !revision.alteredFirst())
-        .flatMap(Revision::before)
-        .or(() -> Optional.of(object).filter(authority()::owns))
+        .filter(revision -> revision.before().isPresent())
+        .map(revision -> Stream.concat(revision.before().stream(), revision.last().stream()))
+        .or(() -> Optional.of(object).filter(authority()::owns).map(Stream::of))
         .orElseThrow(() -> dropped(object));
   }
 

@@ -15,7 +15,7 @@ import org.geoquilt.storage.layer.ChangeLog;
 
 /** A load's write set: what it does to each table, on top of the snapshot that it reads. */
 final class WriteSet {
-  private final Set<Long> alteredDrops = new HashSet<>();
+  private final Map<Long, CatalogObject> alteredDrops = new TreeMap<>();
   private Snapshot base;
   private final Map<Long, TableEdit> edits = new TreeMap<>();
 
@@ -80,7 +80,7 @@ final class WriteSet {
         .object(last.oid())
         .filter(stored -> !showsTheSame(stored, last))
         .isPresent()) {
-      alteredDrops.add(last.oid());
+      alteredDrops.put(last.oid(), last);
     } else {
       alteredDrops.remove(last.oid());
     }
@@ -95,8 +95,8 @@ final class WriteSet {
   }
 
   /** Returns the oids of the dropped objects whose rights or text the load had changed. */
-  Set<Long> alteredDrops() {
-    return Set.copyOf(alteredDrops);
+  Map<Long, CatalogObject> alteredDrops() {
+    return Map.copyOf(alteredDrops);
   }
 
   /** Returns the rows on which the edits rely. */

@@ -57,7 +57,7 @@ record DefinitionRights(StatementContext context) {
       context.rights().require(authority -> authority.checkOwns(current));
     }
     if (current instanceof Table table
-        && !context.rights().canReadAll(table, context.snapshot().namespace())) {
+        && !context.rights().canSeeInErrors(table, context.snapshot().namespace())) {
       context.transaction().rights().concealKeys();
     }
   }
