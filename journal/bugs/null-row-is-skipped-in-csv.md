@@ -17,4 +17,4 @@
 
 **Cost.** Such a file is copied once more. The export is refused if its second name needs quotes anyway, or its first starts with `#`.
 
-**Left.** On standard output the header has gone before the row is seen, so a pipe from `query` into `load` still skips it. A spreadsheet that quotes only its second name, without need, gets rows of NULLs.
+**Left.** Standard output was [mended later](piped-null-row-is-skipped.md). A spreadsheet that quotes only its second name, without need, gets rows of NULLs.

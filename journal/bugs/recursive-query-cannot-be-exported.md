@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A recursive query whose result has a box, or a shape in an added system, is still refused.
+**Left.** A recursive query whose result has a box, or a shape in an added system, was mended later; see [boxes](recursive-query-with-a-box-is-not-exported.md) and [systems](client-lacks-added-systems.md).
