@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -177,5 +178,31 @@ class ExtremeShapesTest {
     return ExpressionCompiler.compile(Expressions.call(function, arguments))
         .evaluate(new Batch(1, List.of()))
         .get(0);
+  }
+
+  @Test
+  void testOffsetCurveEndsWhereItsLineCutsIt() {
+    Geometry curve =
+        (Geometry)
+            value(
+                "st_offsetcurve",
+                new Expr.Constant(shape("LINESTRING(0 0,4 4,4 0,0 3)"), Type.GEOMETRY),
+                Expressions.number("0.25"));
+    assertThat(curve.equalsExact(shape("LINESTRING(-0.177 0.177,1.334 1.687,-0.15 2.8)"), 0.001))
+        .as(curve.toText())
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug(name = "small-shape-differences", failsWith = "to be between")
+  void testOverlayGuessesAMissingHeightAsPostgisDoes() {
+    Geometry touch =
+        (Geometry)
+            value(
+                "st_intersection",
+                new Expr.Constant(shape("POLYGON((2 2,0 4,2 3,2 2))"), Type.GEOMETRY),
+                new Expr.Constant(
+                    shape("POLYGON Z((1 1 50,4 4 10,3 1 33,1 1 50))"), Type.GEOMETRY));
+    assertThat(touch.getCoordinate().getZ()).isBetween(36.66, 36.67);
   }
 }

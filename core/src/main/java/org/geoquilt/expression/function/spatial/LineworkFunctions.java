@@ -28,6 +28,7 @@ import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.Snapping;
 import org.geoquilt.expression.function.spatial.algorithm.StyledBuffer;
+import org.geoquilt.expression.function.spatial.algorithm.TrimmedOffset;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
@@ -42,7 +43,6 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.operation.buffer.BufferParameters;
-import org.locationtech.jts.operation.buffer.OffsetCurve;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 
 /** Functions that cut lines where they meet, build areas from them, or change their vertices. */
@@ -157,7 +157,7 @@ public final class LineworkFunctions {
 
   private static Geometry offsetOfOne(LineString line, double distance) {
     Geometry untrimmed = new StyledBuffer(distance, new BufferParameters()).beside(line);
-    return untrimmed != null ? untrimmed : OffsetCurve.getCurve(line, distance);
+    return untrimmed != null ? untrimmed : TrimmedOffset.of(line, distance);
   }
 
   private static Geometry lineThrough(Geometry points) {

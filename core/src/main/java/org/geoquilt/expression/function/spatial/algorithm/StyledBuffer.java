@@ -106,12 +106,7 @@ public record StyledBuffer(double distance, BufferParameters style) {
         || !Double.isFinite(distance * distance)) {
       return null;
     }
-    RawOffsets offsets = new RawOffsets(Math.abs(distance), style);
-    List<Coordinate> curve =
-        distance > 0
-            ? offsets.along(withoutDents(path, Orientation.LEFT))
-            : offsets.along(withoutDents(path, Orientation.RIGHT).reversed()).reversed();
-    Coordinate[] distinct = CoordinateArrays.removeRepeatedPoints(curve.toArray(Coordinate[]::new));
+    Coordinate[] distinct = rawOffset(path);
     if (distinct.length < 2) {
       return null;
     }
@@ -123,6 +118,16 @@ public record StyledBuffer(double distance, BufferParameters style) {
             && offset.isSimple()
         ? offset
         : null;
+  }
+
+  /** The path has a corner, and no repeated vertices. */
+  Coordinate[] rawOffset(Coordinate[] path) {
+    RawOffsets offsets = new RawOffsets(Math.abs(distance), style);
+    List<Coordinate> curve =
+        distance > 0
+            ? offsets.along(withoutDents(path, Orientation.LEFT))
+            : offsets.along(withoutDents(path, Orientation.RIGHT).reversed()).reversed();
+    return CoordinateArrays.removeRepeatedPoints(curve.toArray(Coordinate[]::new));
   }
 
   /** Whether it has a corner, and may have a buffer. */
@@ -164,7 +169,7 @@ public record StyledBuffer(double distance, BufferParameters style) {
         : factory.createGeometryCollection(parts.toArray(Geometry[]::new));
   }
 
-  private static Coordinate[] path(Geometry line) {
+  static Coordinate[] path(Geometry line) {
     return CoordinateArrays.removeRepeatedOrInvalidPoints(line.getCoordinates());
   }
 
