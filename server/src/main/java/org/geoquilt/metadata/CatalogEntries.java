@@ -147,18 +147,28 @@ record CatalogEntries(MetadataStore store) {
     return apply(List.of(new StoreOperation.Replace(PINS, NO_DATA, StoreOperation.ANY)));
   }
 
-  /** Creates or replaces an entry, with a transaction that begins during this call. */
+  /**
+   * Creates or replaces an entry. After a lost answer it undoes no later call: an entry that has
+   * changed has either taken this value, or one that counts as having come after it.
+   */
   void put(String path, MessageLite value) {
     byte[] data = encode(value);
-    retryUntil(
-        () ->
-            apply(List.of(new StoreOperation.Replace(path, data, StoreOperation.ANY)))
-                || apply(List.of(new StoreOperation.Create(path, data, false))));
+    retryUntil(this::catchUp);
+    Optional<Integer> before = revisionOf(path);
+    StoreOperation write =
+        before.isPresent()
+            ? new StoreOperation.Replace(path, data, before.get())
+            : new StoreOperation.Create(path, data, false);
+    retryUntil(() -> apply(List.of(write)) || (catchUp() && !revisionOf(path).equals(before)));
+  }
+
+  private Optional<Integer> revisionOf(String path) {
+    return store.read(path).map(entry -> entry.revision());
   }
 
   /**
-   * The same for an entry that ends with this session. A session that was given up may live on at
-   * the servers, and would take an entry with it that had only been replaced.
+   * Creates or replaces an entry that ends with this session. A session that was given up may live
+   * on at the servers, and would take an entry with it that had only been replaced.
    *
    * @param owner what the last call for this path returned, or 0
    * @return the session that owns the entry now, unless the store has another by then

@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.plan.PlanBuilder;
 
 /**
  * The records of loads. A commit stores one record by version, which for an epoch lists all its
@@ -148,11 +150,18 @@ public final class LoadRecords {
     return new LoadRecord(id, label, LoadRecord.State.RUNNING, 0, 0, null, null, List.of());
   }
 
+  List<LoadRecord> all() {
+    return all(List.of());
+  }
+
   /**
    * A label is listed once, however many attempts are open. Running loads are read first, so that
    * one that commits meanwhile is not missed.
+   *
+   * @param unlistedElsewhere what {@link #unlisted} has given at other gateways
    */
-  List<LoadRecord> all() {
+  public List<LoadRecord> all(List<String> unlistedElsewhere) {
+    List<String> deferred = PlanBuilder.concat(unlisted(), unlistedElsewhere);
     Map<Long, LoadRecord> running = new LinkedHashMap<>();
     for (long id : entries.numbers(CatalogEntries.WRITES)) {
       entries
@@ -161,7 +170,6 @@ public final class LoadRecords {
           .map(lease -> running(id, lease.hasName() ? lease.getName() : null))
           .ifPresent(load -> running.put(id, load));
     }
-    List<Lease> deferred = leases.deferred();
     List<LoadRecord> loads = recent();
 
     Set<String> labels = loads.stream().map(LoadRecord::label).collect(toCollection(HashSet::new));
@@ -173,10 +181,16 @@ public final class LoadRecords {
     loads.sort(Comparator.comparingLong(LoadRecord::version));
     loads.forEach(load -> running.remove(load.id()));
     Stream.concat(
-            running.values().stream(), deferred.stream().map(lease -> running(0, lease.label())))
+            running.values().stream(),
+            deferred.stream().map(label -> running(0, Strings.emptyToNull(label))))
         .filter(load -> load.label() == null || labels.add(load.label()))
         .forEach(loads::add);
     return loads;
+  }
+
+  /** Returns the label, or an empty text, of each load that is open here and not yet stored. */
+  public List<String> unlisted() {
+    return leases.deferred().stream().map(lease -> Strings.nullToEmpty(lease.label())).toList();
   }
 
   private List<LoadRecord> recent() {

@@ -1,6 +1,7 @@
 package org.geoquilt.session;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -13,6 +14,9 @@ final class Savepoints {
   /** Some drivers release none, so only so many of the first and of the last keep their state. */
   private static final int KEPT_AT_EACH_END = 500;
 
+  /** So many between them are kept too, if no later one has taken their name, as a driver's do. */
+  private static final int KEPT_BETWEEN = 1000;
+
   private static final long NAME_BYTES = 128;
   private static final long STATE_BYTES = 512;
 
@@ -20,6 +24,7 @@ final class Savepoints {
       String name, Runnable undo, Runnable onRelease, Runnable onError, long bytes) {}
 
   private final List<Entry> open = new ArrayList<>();
+  private final BitSet keptBetween = new BitSet();
   private final SessionMemory memory;
   private long bytes;
 
@@ -38,7 +43,7 @@ final class Savepoints {
           SqlState.PROGRAM_LIMIT_EXCEEDED, "more than " + MAX_OPEN + " savepoints are open");
     }
     int buried = open.size() - KEPT_AT_EACH_END;
-    if (buried >= KEPT_AT_EACH_END) {
+    if (buried >= KEPT_AT_EACH_END && !tryToKeep(buried)) {
       Entry full = open.get(buried);
       Entry bare =
           new Entry(full.name(), Savepoints::refuse, full.onRelease(), full.onError(), NAME_BYTES);
@@ -47,6 +52,15 @@ final class Savepoints {
     Entry entry = new Entry(name, undo, onRelease, onError, NAME_BYTES + STATE_BYTES + ownBytes);
     count(entry.bytes());
     open.add(entry);
+  }
+
+  private boolean tryToKeep(int index) {
+    String name = open.get(index).name();
+    if (keptBetween.cardinality() < KEPT_BETWEEN
+        && open.subList(index + 1, open.size()).stream().map(Entry::name).noneMatch(name::equals)) {
+      keptBetween.set(index);
+    }
+    return keptBetween.get(index);
   }
 
   private void count(long more) {
@@ -58,13 +72,15 @@ final class Savepoints {
     List<Entry> later = open.subList(index, open.size());
     if (!later.isEmpty()) {
       count(-later.stream().mapToLong(Entry::bytes).sum());
+      keptBetween.clear(index, open.size());
       later.clear();
     }
   }
 
   private static void refuse() {
     throw SqlException.unsupported(
-        "going back to a savepoint with " + KEPT_AT_EACH_END + " others on either side");
+        "going back to a savepoint with %d others before it and %d after it"
+            .formatted(KEPT_AT_EACH_END + KEPT_BETWEEN, KEPT_AT_EACH_END));
   }
 
   /** Says that the work since the last one can only be undone. */

@@ -29,6 +29,8 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogTest {
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
@@ -334,5 +336,24 @@ class CatalogTest {
         .forEach(CompletableFuture::join);
 
     assertThat(writes.get()).isLessThan(30 * 40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void testNoteWhoseAnswerIsLostIsNotRepeatedOverALaterOne(int lostWrite) {
+    writer.putNote("rate", 0);
+    AtomicInteger writes = new AtomicInteger();
+    AtomicLong latest = new AtomicLong(1);
+    connection.setFaults(
+        () -> {
+          if (writes.incrementAndGet() == lostWrite + 1 && other.note("rate").orElseThrow() == 1) {
+            other.putNote("rate", latest.incrementAndGet());
+          }
+          return writes.get() == lostWrite ? Fault.LOSE_ANSWER : Fault.NONE;
+        });
+
+    writer.putNote("rate", 1);
+
+    assertThat(other.note("rate")).contains(latest.get());
   }
 }

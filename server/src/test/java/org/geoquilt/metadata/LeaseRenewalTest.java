@@ -2,6 +2,7 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.geoquilt.KnownBug;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,5 +55,14 @@ class LeaseRenewalTest {
     leases.maintain();
     leases.maintain();
     assertThat(lease.isHeld()).isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "paused-gateway-fails-transactions", failsWith = "to be true")
+  void testLoadGoesOnIfNobodyHasCollectedItsPart() {
+    Lease lease = open(true);
+    long _ = lease.newPartId();
+    store.expire();
+    assertThat(lease.isHeld()).isTrue();
   }
 }

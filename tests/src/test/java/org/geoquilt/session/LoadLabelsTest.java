@@ -184,9 +184,6 @@ class LoadLabelsTest {
       first.run("BEGIN; " + INSERT);
       try (SqlClient bob = bob("")) {
         bob.run(set + "; BEGIN; " + INSERT);
-        // Other gateways learn of a small load only once it has been open for a second or two.
-        TestCluster.await(
-            () -> !second.sees("SELECT 1 FROM system.loads WHERE label = '" + label + "'"));
         assertThat(record("state")).containsExactly("running");
         first.run("COMMIT");
         assertThat(record("state, rows, user_name = current_user, digest, tables"))
@@ -363,5 +360,26 @@ class LoadLabelsTest {
     first.run("INSERT INTO t VALUES (3)");
     second.run(set);
     assertThat(second.failure("INSERT INTO t VALUES (4)")).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void testLocalLabelThatIsUndoneRefusesTheRestOfItsBlock() throws SQLException {
+    String local = "SET LOCAL geoquilt.load_label = 'producer:" + label + ":1'";
+    first.run("BEGIN; SAVEPOINT s; " + local + "; " + INSERT + "; ROLLBACK TO s");
+    assertThat(first.failure(INSERT)).isEqualTo(REFUSED);
+    first.run("ROLLBACK TO s; " + local + "; " + INSERT + "; COMMIT");
+    assertThat(second.failure("BEGIN; " + local + "; " + INSERT)).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void testLocalLabelThatCannotBeSetRefusesTheRestOfItsBlock() throws SQLException {
+    for (String value : List.of("june 2026", "'" + "x".repeat(201) + "'")) {
+      first.run("BEGIN; SAVEPOINT s");
+      assertThat(first.failure("SET LOCAL geoquilt.load_label = " + value)).isNotNull();
+      first.run("ROLLBACK TO s");
+      assertThat(first.failure(INSERT)).as(value).isEqualTo(REFUSED);
+      first.run("ROLLBACK");
+      first.run("INSERT INTO target VALUES (1)");
+    }
   }
 }

@@ -538,4 +538,17 @@ class LockWaitsTest {
     waiting.get();
     assertThat(rowsOf("t")).isEqualTo("1|20 2|3");
   }
+
+  @Test
+  void testAppendAndRestartOfItsSequenceWaitForEachOther() throws Exception {
+    ann.run("CREATE TABLE large (id serial, n int)");
+    ann.run("BEGIN; INSERT INTO large (n) VALUES (1)");
+    Future<?> restart = startWaiting(bob, "BEGIN; ALTER SEQUENCE large_id_seq RESTART", 1);
+    Future<?> append = startWaiting(eve, "INSERT INTO large (n) VALUES (2)", 2);
+    ann.run("COMMIT");
+    restart.get();
+    bob.run("COMMIT");
+    append.get();
+    assertThat(rowsOf("large")).isEqualTo("1|1 1|2");
+  }
 }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** ROLLBACK TO undoes all that came after its savepoint and nothing else, or ends the session. */
 class SavepointsTest {
   private static final TestCluster CLUSTER = new TestCluster(2);
+  private static final String DIFFERENTLY_NAMED =
+      IntStream.range(0, 1500).mapToObj("SAVEPOINT s%d;"::formatted).collect(Collectors.joining());
   private static final String IDS = "SELECT id FROM t ORDER BY id";
   private static final String ENDLESS =
       "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b"
@@ -204,9 +209,28 @@ class SavepointsTest {
         .isEqualTo(bob.run("SELECT generate_series(1, 302)"));
   }
 
+  /** JDBC's autosave sets one before each statement, and releases none. */
+  @Test
+  void testSavepointAmongThoseOfADriverIsKept() throws SQLException {
+    goBackAmong("SAVEPOINT other;".repeat(2000));
+  }
+
+  @Test
+  @KnownBug(name = "rollback-to-ends-the-connection", failsWith = "whole transaction")
+  void testSavepointAmongThousandsOfOtherNamesIsKept() throws SQLException {
+    goBackAmong(DIFFERENTLY_NAMED);
+  }
+
+  private void goBackAmong(String others) throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (3);" + others + "SAVEPOINT s; DELETE FROM t;" + others);
+    ann.run("ROLLBACK TO s");
+    ann.run("COMMIT");
+    assertThat(bob.run(IDS)).containsExactly("1", "2", "3");
+  }
+
   @Test
   void whatCannotBeUndoneEndsTheSession() throws SQLException {
-    String others = "SAVEPOINT other;".repeat(500);
+    String others = DIFFERENTLY_NAMED;
     ann.run("BEGIN; DELETE FROM t;" + others + "SAVEPOINT s;" + others);
     assertThatThrownBy(() -> ann.run("ROLLBACK TO s")).hasMessageContaining("whole transaction");
     assertThatThrownBy(() -> ann.run("ROLLBACK")).isInstanceOf(SQLException.class);

@@ -58,7 +58,7 @@ class SequencePositionsTest {
   @Test
   void testValueGivenByOlderSnapshotMovesTheRestartedSequence() throws SQLException {
     ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (50)");
-    bob.run(ALTER + "RESTART 10");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, ALTER + "RESTART 10");
     ann.run("COMMIT");
 
     assertThat(bob.run(DRAW)).containsExactly("51");
@@ -77,7 +77,7 @@ class SequencePositionsTest {
   @Test
   void testOpenRestartBeyondTheNumbersDrawnSinceCommits() throws SQLException {
     ann.run("BEGIN; " + ALTER + "RESTART 100");
-    bob.run(DRAW);
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, DRAW);
     ann.run("COMMIT");
 
     assertThat(bob.run(DRAW)).containsExactly("100");
@@ -88,7 +88,7 @@ class SequencePositionsTest {
   @ValueSource(ints = {1, 5000})
   void testRestartedSequencePassesTheNumbersOfAnOpenLoad(int rows) throws SQLException {
     ann.run("BEGIN; INSERT INTO t (n) SELECT generate_series(1, " + rows + ")");
-    bob.run(ALTER + "RESTART 4");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, ALTER + "RESTART 4");
     ann.run("COMMIT");
 
     assertThat(bob.run(DRAW)).containsExactly(String.valueOf(4 + rows));
@@ -97,7 +97,7 @@ class SequencePositionsTest {
   @Test
   void testOpenLoadFailsIfTheRestartedSequenceHasRepeatedItsNumber() throws SQLException {
     ann.run("BEGIN; " + DRAW);
-    bob.run(ALTER + "RESTART 4");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, ALTER + "RESTART 4");
     bob.run(DRAW);
 
     assertThatThrownBy(() -> ann.run("COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
@@ -106,7 +106,7 @@ class SequencePositionsTest {
   @Test
   void testOpenLoadCommitsBesideARestartBeyondItsNumbers() throws SQLException {
     ann.run("BEGIN; " + DRAW);
-    bob.run(ALTER + "RESTART 100");
+    ForgetfulKeeper.runPastLocks(CLUSTER, bob, ALTER + "RESTART 100");
     bob.run(DRAW);
     ann.run(DRAW + "; COMMIT");
 

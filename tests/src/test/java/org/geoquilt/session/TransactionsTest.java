@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.cluster.controller.LayerWatch;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionsTest {
   private static final TestCluster CLUSTER = new TestCluster(3);
@@ -349,5 +352,36 @@ class TransactionsTest {
     assertThat(ann.failure("SELECT set_config('search_path', 'a b', false)")).isEqualTo("22023");
     assertThat(ann.failure("SET statement_timeout = 'soon'")).isEqualTo("22023");
     assertThat(ann.failure("SET geoquilt.load_lable = 'x'")).isEqualTo("42704");
+  }
+
+  @Test
+  void testReadOnlyBlockWritesOnlyTemporaryTables() throws Exception {
+    ann.run("CREATE TEMP TABLE scratch (id serial, n int)");
+    ann.run(
+        "BEGIN READ ONLY; INSERT INTO scratch (n) VALUES (1), (2); DELETE FROM scratch WHERE n = 1");
+    ann.copy("scratch", "0,7\n");
+    assertThat(ann.run("SELECT nextval('scratch_id_seq')")).containsExactly("3");
+    ann.run("UPDATE scratch SET n = -n; COMMIT");
+    assertThat(ann.run("TABLE scratch ORDER BY id")).containsExactly("0|-7", "2|-2");
+
+    ann.run("CREATE SEQUENCE lasting");
+    for (String write :
+        List.of(
+            "DELETE FROM plots",
+            "TRUNCATE scratch",
+            "INSERT INTO scratch (n) VALUES (nextval('lasting'))")) {
+      assertThat(ann.failure("BEGIN READ ONLY; DELETE FROM scratch; " + write))
+          .as(write)
+          .isEqualTo("25006");
+      ann.run("ROLLBACK");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"n int DEFAULT 2 CHECK (own.n > 0)", "n int DEFAULT nextval('own_id_seq')"})
+  void testNewTableNamesItselfAndItsSequence(String column) throws SQLException {
+    ann.run("BEGIN; CREATE TABLE own (id serial, " + column + "); ALTER TABLE own RENAME TO later");
+    assertThat(ann.run("INSERT INTO later DEFAULT VALUES RETURNING *")).containsExactly("1|2");
   }
 }

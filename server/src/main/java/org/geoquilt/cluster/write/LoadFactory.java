@@ -1,15 +1,27 @@
 package org.geoquilt.cluster.write;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.disk.Volume;
 
 /** Starts a gateway's loads. */
 public final class LoadFactory {
+  private record Unlisted(List<String> labels) {}
+
+  private static final RpcMethod.Unary<EmptyMessage, Unlisted> UNLISTED =
+      new RpcMethod.Unary<>("load/Unlisted", EmptyMessage.class, Unlisted.class);
+
+  private static final Duration LISTING_LIMIT = Duration.ofSeconds(2);
+
   private final Catalog catalog;
   private final RpcClient client;
   private final LoadPreparation preparation;
@@ -34,7 +46,21 @@ public final class LoadFactory {
   /** Lets the gateway of this name share one committer of small loads with the others. */
   public void serveOn(RpcServer server, String name) {
     committers.serveOn(server);
+    server.serve(UNLISTED, _ -> new Unlisted(catalog.loadRecords().unlisted()));
     locator.setSelf(name);
+  }
+
+  /** Lists the cluster's loads. A small one that has just begun is known only to its gateway. */
+  public List<LoadRecord> list() {
+    Map<String, Unlisted> answers =
+        client.callAll(
+            catalog.members().gatewaysBeside(locator.self()),
+            UNLISTED,
+            new EmptyMessage(),
+            LISTING_LIMIT);
+    return catalog
+        .loadRecords()
+        .all(answers.values().stream().flatMap(answer -> answer.labels().stream()).toList());
   }
 
   /**

@@ -94,12 +94,12 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
   private Table complete(Table table, Function<Column, Sequence> newSequence) {
     List<TableRule> rules = new ArrayList<>(table.rules());
     rules.removeIf(TableRule.EarlierSerial.class::isInstance);
-    rules.replaceAll(rule -> rule instanceof TableRule.Default stated ? bind(stated, table) : rule);
     for (Column column : awaitingSequences(table)) {
       Sequence sequence = newSequence.apply(column);
       load.ddl().put(sequence);
       rules.add(TableRule.Default.nextValue(column.name(), sequence.oid()));
     }
+    rules.replaceAll(rule -> rule instanceof TableRule.Default stated ? bind(stated, table) : rule);
     return table.withDefaults(rules);
   }
 

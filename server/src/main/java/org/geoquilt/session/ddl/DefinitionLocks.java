@@ -33,13 +33,21 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
           take(
               statement,
               "DROP " + drop.kind().keywords(),
-              () -> drop.names().stream().flatMap(this::named).flatMap(this::changedByDropOf));
+              () -> drop.names().stream().flatMap(this::named).flatMap(this::changedWith));
+      case Statement.AlterSequence alter when alter.clauses().restart() != null ->
+          take(
+              statement,
+              "ALTER SEQUENCE",
+              () ->
+                  named(alter.name())
+                      .filter(Sequence.class::isInstance)
+                      .flatMap(this::changedWith));
       case Statement.DropGeometryTable function -> take(function.drop());
       case Statement.DropSchema drop when drop.cascade() ->
           take(
               statement,
               "DROP SCHEMA",
-              () -> drop.names().stream().flatMap(this::inSchema).flatMap(this::changedByDropOf));
+              () -> drop.names().stream().flatMap(this::inSchema).flatMap(this::changedWith));
       default -> {}
     }
   }
@@ -59,7 +67,7 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
         });
   }
 
-  private Stream<? extends Relation> changedByDropOf(Relation dropped) {
+  private Stream<? extends Relation> changedWith(Relation dropped) {
     Namespace namespace = context.snapshot().namespace();
     return switch (dropped) {
       case Index index when index.rule() instanceof TableRule.Key ->

@@ -50,7 +50,7 @@ public final class ChangeExecution {
     this.context = context;
     this.statement = statement;
     this.checkpoint = checkpoint;
-    load = context.transaction().load(verb(statement));
+    load = DmlStatements.loadFor(context, verb(statement), statement.table());
     // A lone INSERT is the usual load of a feed, which must not depend on the keeper of locks.
     if (!inBlock && statement.withoutReturning() instanceof Statement.Insert) {
       context.transaction().locks().shareByFastPath(context.writable(statement.table()).oid());

@@ -75,6 +75,20 @@ public final class DmlStatements {
     return table;
   }
 
+  /** Joins the transaction's load, for a command that changes the rows of this table. */
+  static Load loadFor(StatementContext context, String command, TableName name) {
+    return context
+        .transaction()
+        .loadForRows(
+            command,
+            () ->
+                context
+                    .names()
+                    .find(name)
+                    .filter(context.snapshot().namespace()::isTemporary)
+                    .isPresent());
+  }
+
   /** The table whose rows the statement changes. */
   static Table target(StatementContext context, TableName name) {
     Table table = context.writable(name);
@@ -85,7 +99,7 @@ public final class DmlStatements {
   }
 
   public StatementResult copy(Statement.CopyFrom copy) {
-    Load load = context.transaction().load("COPY FROM");
+    Load load = loadFor(context, "COPY FROM", copy.table());
     tableLocks().share(copy.table());
     Table table = target(context, copy.table());
     if (copy.columns().stream().anyMatch(table::generates)) {

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
  * would commit the label with the wrong rows, or, if the SET was rolled back too, load without a
  * label.
  *
- * <p>The empty string stands for no label, as in the setting. A label from SET LOCAL is not
- * tracked: it ends with its transaction, and so leaves nothing behind on a pooled connection.
+ * <p>The empty string stands for no label, as in the setting.
  */
 final class LabelFailure {
   /** It stands for the label of a SET that has failed. */

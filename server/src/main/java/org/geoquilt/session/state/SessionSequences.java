@@ -287,13 +287,17 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
    */
   public synchronized Plan prepare(Plan plan) {
     requireOneCurrentValue(plan);
-    Optional<Expr.Call> change =
-        Determinism.sequenceCalls(plan).filter(SequenceCalls::changeSequence).findFirst();
-    if (change.isEmpty()) {
+    List<Expr.Call> changes =
+        Determinism.sequenceCalls(plan).filter(SequenceCalls::changeSequence).toList();
+    if (changes.isEmpty()) {
       return PlanBuilder.mapExpressions(plan, this::withCurrentValues);
     }
-
-    transaction.requireWritable(change.get().function() + "()");
+    for (Expr.Call change : changes) {
+      if (SequenceCalls.sequenceOf(change).stream()
+          .noneMatch(oid -> namespace.sequence(oid).filter(namespace::isTemporary).isPresent())) {
+        transaction.requireWritable(change.function() + "()");
+      }
+    }
     return plan;
   }
 

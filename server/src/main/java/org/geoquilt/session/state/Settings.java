@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
@@ -34,7 +35,8 @@ public final class Settings {
   private static final int MAX_OTHERS = 500;
 
   private static final Pattern SET_OF_LABEL =
-      Pattern.compile("(?i)set\\s++(session\\s++)?" + Pattern.quote(Setting.LOAD_LABEL));
+      Pattern.compile(
+          "(?i)set\\s++((session|(?<local>local))\\s++)?" + Pattern.quote(Setting.LOAD_LABEL));
 
   /** As in PostgreSQL, an application's own parameter is among these from its first SET on. */
   private final Map<String, String> initial = new HashMap<>();
@@ -49,6 +51,10 @@ public final class Settings {
   private boolean hasSavepoint;
 
   private final LabelFailure labelFailure = new LabelFailure();
+
+  /** That of SET LOCAL ends with its transaction, and so leaves nothing on a pooled connection. */
+  private LabelFailure localFailure = new LabelFailure();
+
   private final AccessControl access;
   private final List<SqlException> ignoredDefaults = new ArrayList<>();
 
@@ -144,8 +150,10 @@ public final class Settings {
     String original = initial.getOrDefault(key, "");
     String accepted =
         value == null ? original : permitted(key, setting.accept(value, () -> get(name), original));
-    if (key.equals(Setting.LOAD_LABEL) && !isLocal) {
-      labelFailure.noteSet(sessionLabel(), accepted);
+    if (key.equals(Setting.LOAD_LABEL) && isLocal) {
+      localFailure.noteSet(local.getOrDefault(key, ""), accepted);
+    } else if (key.equals(Setting.LOAD_LABEL)) {
+      noteSessionLabel(accepted);
     }
     if (Setting.isMode(key)) {
       accepted = value == null ? setting.initial() : accepted;
@@ -225,7 +233,7 @@ public final class Settings {
 
   /** As in PostgreSQL, the role stays. */
   public void resetAll() {
-    labelFailure.noteSet(sessionLabel(), initial.get(Setting.LOAD_LABEL));
+    noteSessionLabel(initial.get(Setting.LOAD_LABEL));
     local.keySet().removeIf(key -> !Setting.isMode(key) && !key.equals(Setting.ROLE));
     current = with(initial, Setting.ROLE, current.get(Setting.ROLE));
   }
@@ -241,29 +249,36 @@ public final class Settings {
     return Strings.emptyToNull(get(Setting.LOAD_DIGEST));
   }
 
+  private void noteSessionLabel(String label) {
+    labelFailure.noteSet(sessionLabel(), label);
+    localFailure.clear();
+  }
+
   private String sessionLabel() {
     return current.get(Setting.LOAD_LABEL);
   }
 
   /** The label under which the session has had an error or a rollback, unless it was set since. */
   Optional<String> failedLoadLabel() {
-    return labelFailure.label().filter(_ -> !local.containsKey(Setting.LOAD_LABEL));
+    return labelFailure
+        .label()
+        .filter(_ -> !local.containsKey(Setting.LOAD_LABEL))
+        .or(localFailure::label);
   }
 
   /** Says that the client means to run the statement, which an error may yet prevent. */
   public void noteSent(Statement statement) {
     if (statement instanceof Statement.Set set
-        && !set.local()
         && set.value() != null
         && Setting.key(set.name()).equals(Setting.LOAD_LABEL)) {
-      labelFailure.noteSetIsSent();
+      (set.local() ? localFailure : labelFailure).noteSetIsSent();
     }
   }
 
   /** Says that the client has sent this text, which could not be parsed. */
   public void noteUnparsed(String sql) {
-    if (SET_OF_LABEL.matcher(sql).find()) {
-      labelFailure.noteSetIsSent();
+    for (Matcher set = SET_OF_LABEL.matcher(sql); set.find(); ) {
+      (set.group("local") != null ? localFailure : labelFailure).noteSetIsSent();
     }
   }
 
@@ -298,8 +313,10 @@ public final class Settings {
     lastSaved = current;
     Map<String, String> earlierLocal = Map.copyOf(local);
     Runnable ofLabel = labelFailure.savepoint();
+    Runnable ofLocalLabel = localFailure.savepoint();
     return () -> {
       ofLabel.run();
+      ofLocalLabel.run();
       current = earlier;
       local.clear();
       local.putAll(earlierLocal);
@@ -332,6 +349,7 @@ public final class Settings {
 
   private void endTransaction(boolean commits) {
     local.clear();
+    localFailure = new LabelFailure();
     labelFailure.endTransaction(commits, sessionLabel());
     if (labelFailure.label().isPresent()) {
       // RESET must not bring back a label from the startup packet for some later write to commit.

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
@@ -242,6 +243,18 @@ public final class Transaction implements AutoCloseable {
   /** The load, for a statement that creates or drops tables. */
   public Load load(String command) {
     requireWritable(command);
+    return join(command);
+  }
+
+  /**
+   * Returns the load for a change of rows. Even a read-only transaction may write temporary ones.
+   */
+  public Load loadForRows(String command, BooleanSupplier isTemporary) {
+    label.checkCanWrite();
+    return settings.isReadOnly() && isTemporary.getAsBoolean() ? join(command) : load(command);
+  }
+
+  private Load join(String command) {
     requireOneKind(userChanges);
     audit.begin(command);
     Snapshot base = snapshots.current();

@@ -159,7 +159,7 @@ public record SystemTables(
       }
       Authority authority = reader.get();
       boolean readsAll = Disclosure.canSeeLayout(authority, pin::snapshot);
-      return services.catalog().loads().stream()
+      return services.loader().list().stream()
           .map(load -> load(load, names, readsAll || isOpenTo(authority, load, namespace)));
     }
   }
