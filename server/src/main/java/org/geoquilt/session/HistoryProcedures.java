@@ -68,20 +68,22 @@ record HistoryProcedures(
   }
 
   private void commit(String procedure, String snapshot, Function<Snapshot, History> change) {
-    transaction.requireUnused(procedure, inBlock);
+    transaction.soleCommand().requireUnused(procedure, inBlock);
     transaction.audit().add(AuditEvent.Kind.SCHEMA, procedure, snapshot, "");
-    transaction.commitBy(
-        procedure,
-        request -> {
-          try (Lease lease = catalog.openLoad(request.label())) {
-            catalog.commit(
-                lease,
-                request,
-                latest ->
-                    new CatalogChange(
-                        latest.withHistory(
-                            change.apply(latest).withoutUnreachable(latest.namespace()))));
-          }
-        });
+    transaction
+        .soleCommand()
+        .commitBy(
+            procedure,
+            request -> {
+              try (Lease lease = catalog.openLoad(request.label())) {
+                catalog.commit(
+                    lease,
+                    request,
+                    latest ->
+                        new CatalogChange(
+                            latest.withHistory(
+                                change.apply(latest).withoutUnreachable(latest.namespace()))));
+              }
+            });
   }
 }

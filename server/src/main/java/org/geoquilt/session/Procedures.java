@@ -64,7 +64,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         control.reserve(load.id(), load.expected());
       }
       case "system.append/pairs" -> {
-        Load load = transaction.loadAfterCreations("system.append", inBlock);
+        Load load = transaction.soleCommand().loadAfterCreations("system.append", inBlock);
         List<Table> tables = arguments.stream().map(text -> table(text, context)).toList();
         for (List<Table> pair : Lists.partition(tables, 2)) {
           context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());
@@ -74,7 +74,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         }
         control.awaitMerged(
             Lists.partition(tables, 2).stream().map(List::getFirst).toList(), checkpoint);
-        transaction.reserveFor("system.append");
+        transaction.soleCommand().reserveFor("system.append");
       }
       case "system.advance/2" -> {
         transaction.load("CALL");
@@ -85,12 +85,12 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
             context.snapshot().namespace());
       }
       case "system.forget_labels/1" -> {
-        transaction.requireAlone("system.forget_labels", inBlock);
+        transaction.soleCommand().requireAlone("system.forget_labels", inBlock);
         long version = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
         services.catalog().loadRecords().forgetLabelsBefore(version);
       }
       case "system.forget_producer/1" -> {
-        transaction.requireAlone("system.forget_producer", inBlock);
+        transaction.soleCommand().requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
       case "system.forget_lost_loads/any" ->
@@ -115,7 +115,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
           new RestoredRights(context, notices)
               .close(context.table(TableName.ofListed(arguments.getFirst())));
       case "system.restore_audit/nines" -> {
-        transaction.requireUnused("system.restore_audit", inBlock);
+        transaction.soleCommand().requireUnused("system.restore_audit", inBlock);
         List<AuditEvent> events =
             new ArrayList<>(
                 Lists.transform(Lists.partition(arguments, AuditView.COLUMNS), AuditView::parse));

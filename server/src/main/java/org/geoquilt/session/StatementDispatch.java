@@ -145,7 +145,7 @@ final class StatementDispatch {
   }
 
   private void discardAll(Transaction transaction) {
-    transaction.requireAlone("DISCARD ALL", control.inBlock());
+    transaction.soleCommand().requireAlone("DISCARD ALL", control.inBlock());
     control.lostWrites().forgetLoss();
     settings.set(Setting.ROLE, null, false);
     settings.resetAll();

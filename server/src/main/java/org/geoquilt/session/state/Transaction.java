@@ -14,7 +14,6 @@ import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadQueries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.AccessControl;
@@ -65,8 +64,7 @@ public final class Transaction implements AutoCloseable {
   /** The conflict that has cost it its earlier writes, or null. It can then only go on sampling. */
   private SqlException deferredConflict;
 
-  private String soleCommand;
-  private Consumer<LoadRequest> soleCommit;
+  private final SoleCommand soleCommand = new SoleCommand(this);
   private boolean committed;
   private Load load;
   private RoleBindings roles;
@@ -117,9 +115,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Before a statement is run or described. */
   public void beginStatement(Statement statement) {
-    if (soleCommand != null && !StatementKinds.endsTransaction(statement)) {
-      throw notAlone(soleCommand);
-    }
+    soleCommand.admit(statement);
     if (StatementKinds.writes(statement)) {
       label.checkCanWrite();
     }
@@ -299,40 +295,8 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Fails unless the command can be the only write of its transaction. */
-  public void requireUnused(String command, boolean inBlock) {
-    requireWritable(command);
-    requireAlone(command, inBlock);
-  }
-
-  /** Returns the load of a command that may follow nothing but the creation of empty tables. */
-  public Load loadAfterCreations(String command, boolean inBlock) {
-    if (inBlock || load == null || !load.ddl().onlyCreatesEmptyTables()) {
-      requireUnused(command, inBlock);
-    }
-    return load(command);
-  }
-
-  public void requireAlone(String command, boolean inBlock) {
-    if (inBlock || load != null || userChanges != null) {
-      throw notAlone(command);
-    }
-  }
-
-  /** Lets no other statement follow this command before the transaction ends. */
-  public void reserveFor(String command) {
-    soleCommand = command;
-  }
-
-  /** Gives the commit of a command that has no load. It is made when the transaction ends well. */
-  public void commitBy(String command, Consumer<LoadRequest> commit) {
-    reserveFor(command);
-    soleCommit = commit;
-  }
-
-  private static SqlException notAlone(String command) {
-    return new SqlException(
-        SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
+  public SoleCommand soleCommand() {
+    return soleCommand;
   }
 
   public void requireWritable(String command) {
@@ -425,7 +389,7 @@ public final class Transaction implements AutoCloseable {
   public Runnable savepointKeepingLocks() {
     Load loadThen = load;
     UserChanges usersThen = userChanges;
-    String soleCommandThen = soleCommand;
+    Runnable ofSoleCommand = soleCommand.savepoint();
     Runnable ofLoad = load == null ? () -> {} : load.savepoint();
     Runnable ofUsers = userChanges == null ? () -> {} : userChanges.savepoint();
     Runnable ofLabel = label.savepoint();
@@ -439,7 +403,7 @@ public final class Transaction implements AutoCloseable {
         discardLoad();
       }
       userChanges = usersThen;
-      soleCommand = soleCommandThen;
+      ofSoleCommand.run();
       ofUsers.run();
       ofLabel.run();
       ofAudit.run();
@@ -449,7 +413,11 @@ public final class Transaction implements AutoCloseable {
 
   /** Whether its commit has anything to do. */
   public boolean hasChanges() {
-    return load != null || userChanges != null || soleCommit != null;
+    return changesTablesOrUsers() || soleCommand.commit().isPresent();
+  }
+
+  boolean changesTablesOrUsers() {
+    return load != null || userChanges != null;
   }
 
   /** Whether it is a load in the sense of {@code geoquilt.load_label}. */
@@ -478,8 +446,8 @@ public final class Transaction implements AutoCloseable {
   private void commitChanges() {
     if (userChanges != null) {
       commit.ofUsers(userChanges);
-    } else if (soleCommit != null) {
-      commit.ofCommand(soleCommit);
+    } else if (soleCommand.commit().isPresent()) {
+      commit.ofCommand(soleCommand.commit().get());
     } else {
       // A lone DROP takes effect at its commit, so any load before that is simply an earlier one.
       if (statements > 1) {
