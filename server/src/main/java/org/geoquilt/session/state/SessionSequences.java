@@ -94,6 +94,9 @@ public final class SessionSequences implements SequenceCalls.Source, AutoCloseab
 
   /** Draws so many numbers, or all that are left, as if by that many calls of {@code nextval}. */
   public synchronized SequenceCounters.Draw draw(Sequence sequence, long wanted) {
+    if (transaction.isReadOnly() && !namespace.isTemporary(sequence)) {
+      transaction.requireWritable("nextval()");
+    }
     if (!mayFillIdentity(sequence)) {
       checkHasEither(Privilege.USAGE, Privilege.UPDATE, sequence);
     }

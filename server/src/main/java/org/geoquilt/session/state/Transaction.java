@@ -299,6 +299,10 @@ public final class Transaction implements AutoCloseable {
     return soleCommand;
   }
 
+  boolean isReadOnly() {
+    return settings.isReadOnly();
+  }
+
   public void requireWritable(String command) {
     label.checkCanWrite();
     if (settings.isReadOnly()) {
