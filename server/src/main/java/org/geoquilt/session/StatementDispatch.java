@@ -134,14 +134,16 @@ final class StatementDispatch {
   }
 
   private void importSnapshot(String name, Transaction transaction) {
-    transaction.importSnapshot(
-        name,
-        imported -> {
-          try (SnapshotPin latest = access.pin()) {
-            temporaryTables.requireNotLost(latest.snapshot());
-            temporaryTables.requireSameHiding(imported, latest.snapshot());
-          }
-        });
+    transaction
+        .sharing()
+        .importSnapshot(
+            name,
+            imported -> {
+              try (SnapshotPin latest = access.pin()) {
+                temporaryTables.requireNotLost(latest.snapshot());
+                temporaryTables.requireSameHiding(imported, latest.snapshot());
+              }
+            });
   }
 
   private void discardAll(Transaction transaction) {

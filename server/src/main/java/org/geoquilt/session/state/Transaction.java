@@ -192,31 +192,12 @@ public final class Transaction implements AutoCloseable {
     return snapshots.pinned();
   }
 
-  /** Returns a name by which others, at any gateway, can share its snapshot while it is open. */
-  public String exportSnapshot() {
-    return new SnapshotName(snapshots.export(), started)
-        .text(services.catalog().users().known().secret());
+  public SnapshotSharing sharing() {
+    return new SnapshotSharing(this, services.catalog(), snapshots);
   }
 
-  /**
-   * Takes over an exported snapshot, and with it the time that {@code now()} gives. The check may
-   * throw to refuse it.
-   */
-  public void importSnapshot(String name, Consumer<Snapshot> check) {
-    if (pin().isPresent()) {
-      throw new SqlException(
-          SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
-    } else if (!isRepeatable()) {
-      throw SqlException.unsupported("importing a snapshot at any level but REPEATABLE READ");
-    }
-    access.confirm();
-    SnapshotName exported = SnapshotName.parse(name, services.catalog().users().known().secret());
-    try (SnapshotPin imported =
-        services.catalog().pin(exported.version()).orElseThrow(() -> SnapshotName.invalid(name))) {
-      check.accept(imported.snapshot());
-      snapshots.adopt(imported.share());
-    }
-    started = exported.started();
+  void setStarted(Instant time) {
+    started = time;
   }
 
   /** The committed version that the statement at hand reads, without the transaction's changes. */

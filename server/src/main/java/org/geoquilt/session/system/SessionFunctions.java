@@ -79,7 +79,7 @@ public record SessionFunctions(
       case "current_database", "current_catalog" -> new Constant(settings.database(), Type.NAME);
       case "current_schema" ->
           new Constant(names.currentSchemas(false).stream().findFirst().orElse(null), Type.NAME);
-      case "pg_export_snapshot" -> new Constant(transaction.exportSnapshot(), Type.TEXT);
+      case "pg_export_snapshot" -> new Constant(transaction.sharing().exportSnapshot(), Type.TEXT);
       case "pg_client_encoding" -> new Constant("UTF8", Type.NAME);
       // No session can hold such a lock. Pools call it when they reset one; void prints as ''.
       case "pg_advisory_unlock_all" -> new Constant("", Type.TEXT);
