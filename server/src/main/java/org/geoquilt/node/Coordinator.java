@@ -91,6 +91,9 @@ public final class Coordinator {
       RecoveryCatchUp.serve(node);
     }
     Membership membership = new Membership(node);
+    if (options.ensemble.isEmpty()) {
+ CatalogChallenge.requireWorkersFollow(node);
+}
 
     Controller controller =
         node.own(

@@ -92,7 +92,7 @@ record RelocationGuard(
     checkState(
         !elsewhere || allMoved || 2 * copy.map(this::countMoved).orElse(0L) <= ensemble.size(),
         "most coordinators have new addresses, but not all. They could form a second cluster with"
-            + " the same workers, so --move them one at a time, or all at once");
+            + " the same workers, so --move them one at a time, or all at once. For that, give those that stay another port, and --move too");
     if (allMoved) {
       forgetAddresses(copy.get());
     }

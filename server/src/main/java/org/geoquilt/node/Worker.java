@@ -36,6 +36,7 @@ public final class Worker {
     SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
     CallerFence fence = new CallerFence(node, store.incarnation());
+    CatalogChallenge.serve(node);
 
     WeightSurvey.serve(node.server(), store);
     MemoryBudget memory = MemoryBudget.ofNode(node.volume().resolve("spill"));

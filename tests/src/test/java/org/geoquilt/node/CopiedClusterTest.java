@@ -1,5 +1,7 @@
 package org.geoquilt.node;
 
+import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
+import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
@@ -304,6 +306,42 @@ class CopiedClusterTest {
     }
   }
 
+  @Test
+  @Tag("slow")
+  void testCopyOfAnExternalZooKeeperIsRefused() throws IOException {
+    try (Closer closer = Closer.create()) {
+      Ensemble copy = startCopiedZooKeeper(closer);
+
+      assertThatThrownBy(() -> startBeside(copy, 2, closer)).hasMessageContainingAll(WORKER, "is a copy");
+      startBeside(original.ensemble(), 3, closer);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void testTwoCoordinatorsMoveWhenTheThirdGetsAnotherPort() throws Exception {
+    try (TestCluster three = new TestCluster(3, 0);
+        Closer nodes = Closer.create()) {
+      Lineage before = three.catalog().lineage().orElseThrow();
+      Ensemble moved = three.ensemble();
+      for (int number : List.of(1, 2, 3)) {
+        three.kill(Coordinator.name(number));
+        moved = moved.with(number, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)));
+      }
+      List<CompletableFuture<Node>> starts = new ArrayList<>();
+      for (int number : List.of(1, 2)) {
+        String name = Coordinator.name(number);
+        Directories.copy(three.directory(name), Files.createDirectories(scratch.resolve(name)));
+        starts.add(startMoved(scratch, number, moved, nodes));
+      }
+      starts.add(startMoved(three.directory(""), 3, moved, nodes));
+
+      for (CompletableFuture<Node> start : starts) {
+        assertThat(start.get().catalog().lineage().orElseThrow().conflictWith(before)).isEmpty();
+      }
+    }
+  }
+
   private static CompletableFuture<Node> startMoved(
       Path directory, int number, Ensemble moved, Closer nodes) {
     Node node =
@@ -387,5 +425,22 @@ class CopiedClusterTest {
       ResultSet rows = statement.getResultSet();
       return rows.next() ? rows.getLong(1) : 0;
     }
+  }
+
+
+  /** Starts a ZooKeeper server as an operator would, on a copy of the original's data. */
+  private Ensemble startCopiedZooKeeper(Closer closer) throws IOException {
+    int port = FreePorts.take(Ensemble.PORTS);
+    Ensemble own = original.ensemble().with(1, HostAndPort.fromParts("127.0.0.1", port));
+    Path data = copy(COORDINATOR).resolve(COORDINATOR).resolve("zookeeper");
+    EmbeddedZooKeeper server = new EmbeddedZooKeeper(new ZooKeeperDirectory(data), own, 1, FreePorts.onLoopback(port), Optional.empty(), () -> {});
+    closer.register(server::close);
+    return own;
+  }
+
+  private void startBeside(Ensemble zooKeeper, int number, Closer closer) {
+    Node node = nodeIn(scratch, Coordinator.name(number), FreePorts.take(1), zooKeeper, Relocation.NONE);
+    closer.register(node::close);
+    Coordinator.start(node, new Coordinator.Options(number, Optional.empty(), LIMIT, Optional.empty(), false, Optional.empty()), () -> {});
   }
 }
