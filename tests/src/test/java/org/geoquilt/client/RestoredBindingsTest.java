@@ -1,5 +1,13 @@
 package org.geoquilt.client;
 
+import java.util.function.UnaryOperator;
+import com.google.common.collect.Lists;
+import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -144,5 +152,35 @@ class RestoredBindingsTest extends RestoreFixture {
     trip.run(backup);
 
     assertThat(asLoader("TABLE s.nests")).containsExactly("9");
+  }
+
+
+  @Test
+  void testRulesOfRelease03KeepTheirOverloadInALaterBackup() throws Exception {
+    sql.run("CREATE FUNCTION s.hidden(kind bigint) RETURNS boolean RETURN kind > 5");
+    sql.run("CREATE POLICY common ON s.nests USING (NOT s.hidden(kind))");
+    sql.run("CREATE VIEW s.common AS SELECT kind FROM s.nests WHERE NOT s.hidden(kind)");
+    try (Lease lease = cluster.catalog().openWrite()) {
+      cluster.catalog().update(lease, head -> new CatalogChange(withoutCasts(head)));
+    }
+    asLoader("CREATE FUNCTION s.hidden(kind int) RETURNS boolean RETURN false");
+    trip.backUp(backup);
+    trip.empty();
+
+    assertThat(restore()).isEmpty();
+    assertThat(asLoader("TABLE s.nests")).containsExactly("1");
+    assertThat(asLoader("TABLE s.common")).containsExactly("1");
+  }
+
+  private static Snapshot withoutCasts(Snapshot snapshot) {
+    UnaryOperator<String> uncast = text -> text.replaceAll(" ?:: ?\\w+", "");
+    Snapshot earlier = snapshot;
+    for (Table table : snapshot.namespace().tables()) {
+      List<TableRule> rules =
+          Lists.transform(table.rules(), rule -> rule instanceof TableRule.View view ? new TableRule.View(uncast.apply(view.query()), view.sources(), false, true) : rule);
+      Protection protection = table.protection().withPolicies(Lists.transform(table.protection().policies(), policy -> policy.mapConditions(uncast)));
+      earlier = earlier.withTable(table.withRules(rules).withIdentity(table.identity().withProtection(protection)));
+    }
+    return earlier;
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.lexer.Lexer;
+import java.util.Collections;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
@@ -37,6 +39,7 @@ public final class CallBinding {
 
   private final List<Token> text;
   private final NameEnvironment session;
+  private final Predicate<UserFunction> isCandidate;
 
   /** The calls of functions in SQL. */
   private final List<CallSite> calls;
@@ -52,6 +55,11 @@ public final class CallBinding {
       List<Token> text,
       NameEnvironment session,
       BiConsumer<List<Token>, NameEnvironment> describing) {
+    this(text, session, describing, _ -> true);
+  }
+
+  private CallBinding(List<Token> text, NameEnvironment session, BiConsumer<List<Token>, NameEnvironment> describing, Predicate<UserFunction> isCandidate) {
+    this.isCandidate = isCandidate;
     this.text = text;
     this.session = session;
     calls =
@@ -89,6 +97,25 @@ public final class CallBinding {
     return new Statement.Query(of(query, session).text());
   }
 
+  /**
+   * Returns stored SQL for a dump, with the casts that release 0.3 left out. They matter only if a function among its sources has another overload.
+   *
+   * @param start makes a query of the text
+   */
+  public static String forDump(String start, String stored, List<ViewSource> sources, NameEnvironment session, Namespace dumped) {
+    Set<Long> bound = sources.stream().map(ViewSource::oid).collect(Collectors.toSet());
+    Map<Boolean, Set<String>> names =
+        dumped.functions().stream()
+            .collect(Collectors.partitioningBy(each -> bound.contains(each.oid()), Collectors.mapping(UserFunction::bareName, Collectors.toSet())));
+    if (Collections.disjoint(names.get(true), names.get(false))) {
+      return stored;
+    }
+    List<Token> query = Lexer.tokens(start + " " + stored);
+    List<Token> cast =
+        new CallBinding(query, new SnapshotEnvironment(session, session.snapshot().withNamespace(dumped)), CallBinding::describe, each -> bound.contains(each.oid())).text();
+    return cast.size() == query.size() ? stored : Token.written(cast.subList(Lexer.tokens(start).size(), cast.size()));
+  }
+
   /** Returns the sources of such a query without the overloads that it does not call. */
   public static List<ViewSource> withoutUncalled(
       List<ViewSource> sources, Statement.Query query, NameEnvironment session) {
@@ -108,7 +135,11 @@ public final class CallBinding {
     return new CallBinding(
         query.tokens(),
         session,
-        (probed, prober) -> Planner.describe(new Statement.Query(probed), prober, List.of()));
+        CallBinding::describe);
+  }
+
+  private static void describe(List<Token> query, NameEnvironment prober) {
+    Planner.describe(new Statement.Query(query), prober, List.of());
   }
 
   /** Returns the text with those casts, and with the schema of each function outside public. */
@@ -165,7 +196,7 @@ public final class CallBinding {
   }
 
   private List<UserFunction> overloads(CallSite call) {
-    return FunctionBody.overloads(call, text, session.names());
+    return FunctionBody.overloads(call, text, session.names()).stream().filter(isCandidate).toList();
   }
 
   /** Notes the types of each probe's arguments, and gives a value of the call's type. */

@@ -103,7 +103,7 @@ final class StatementCatalog {
                           .orElseGet(context::snapshot),
                   services.catalog().sequences(),
                   this::visibleAccounts,
-                  context::mayWork)
+                  context::mayWork, context)
               .views());
       database =
           new SystemCatalog(

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.ViewSource;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -31,8 +32,18 @@ import org.geoquilt.sql.tree.TableName;
  * @param exists tells which roles a restore will find. A role may have been dropped since the
  *     snapshot was taken
  */
-public record RightsDump(Namespace namespace, Predicate<String> exists) {
+public record RightsDump(Namespace namespace, Predicate<String> exists, Casts casts) {
+  /** Makes the calls of stored SQL mean its sources. The start makes a query of it. */
+  interface Casts {
+    String addTo(String start, String stored, List<ViewSource> sources);
+  }
+
   private static final String BROKEN = " /* It read a relation that is gone. */";
+
+  /** Writes policies as they are stored. */
+  public RightsDump(Namespace namespace, Predicate<String> exists) {
+    this(namespace, exists, (_, stored, _) -> stored);
+  }
 
   public List<String> of(Schema schema) {
     String name = "SCHEMA " + Quoting.name(schema.name());
@@ -164,7 +175,7 @@ public record RightsDump(Namespace namespace, Predicate<String> exists) {
           stored.mapConditions(
               text ->
                   SchemaDump.orStored(
-                      () -> RowSecurity.currentText(stored, text, guarded, namespace),
+                      () -> casts.addTo("SELECT 1 FROM " + table + " WHERE", RowSecurity.currentText(stored, text, guarded, namespace), stored.sources()),
                       PolicyColumns.named(text, guarded)));
       return createPolicy(table, current, stored.permissive());
     }

@@ -1,5 +1,8 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.sql.planner.CallBinding;
+import org.geoquilt.sql.planner.NameEnvironment;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -50,7 +53,7 @@ public record SchemaDump(
     Supplier<Snapshot> snapshot,
     SequenceCounters counters,
     Supplier<Optional<Accounts>> accounts,
-    Predicate<Table> works) {
+    Predicate<Table> works, NameEnvironment session) {
   public List<SystemView> views() {
     return List.of(
         new SystemView(
@@ -144,7 +147,7 @@ public record SchemaDump(
   }
 
   /** These come last, since they name both relations and roles. */
-  private static void addRights(Namespace namespace, Accounts accounts, List<Object[]> rows) {
+  private void addRights(Namespace namespace, Accounts accounts, List<Object[]> rows) {
     for (User user : accounts.users()) {
       if (!user.inheritance().groups().isEmpty()) {
         rows.add(
@@ -156,7 +159,7 @@ public record SchemaDump(
                 null));
       }
     }
-    RightsDump rights = new RightsDump(namespace, new RoleGraph(accounts)::exists);
+    RightsDump rights = new RightsDump(namespace, new RoleGraph(accounts)::exists, (start, stored, sources) -> withCasts(start, stored, sources, namespace));
     for (CatalogObject object : namespace.lastingObjects().toList()) {
       switch (object) {
         case Schema schema ->
@@ -271,7 +274,11 @@ public record SchemaDump(
         .toList();
   }
 
-  private static String create(Table table, TableName name, Namespace namespace) {
+  private String withCasts(String start, String stored, List<ViewSource> sources, Namespace namespace) {
+    return sources.isEmpty() ? stored : CallBinding.forDump(start, stored, sources, session, namespace);
+  }
+
+  private String create(Table table, TableName name, Namespace namespace) {
     if (table.view().isPresent()) {
       TableRule.View view = table.view().get();
       String form =
@@ -282,7 +289,7 @@ public record SchemaDump(
       return form.formatted(
           name.sql(),
           columns.isEmpty() ? "" : " (" + names(columns) + ")",
-          orStored(() -> ViewText.current(view, namespace), view.query()));
+          orStored(() -> withCasts("", ViewText.current(view, namespace), view.sources(), namespace), view.query()));
     }
     return Stream.concat(
             table.namedColumns().stream().map(column -> column(column, table, namespace)),
