@@ -24,6 +24,9 @@ final class TaskRunner {
   /** A larger batch is cut up, unless it is one row, since a caller receives from many at once. */
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
+  /** The heap has no room for the pieces of a larger batch beside its rows and its bytes. */
+  private static final long MAX_CUT_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   private final WorkerScope scope;
 
   TaskRunner(WorkerScope scope) {
@@ -57,7 +60,7 @@ final class TaskRunner {
   /** Cuts it as finely as it can without sending much more: its rows may share a giant. */
   private void add(Batch batch, byte[] encoded) {
     int wanted =
-        encoded.length > MAX_BATCH_BYTES ? 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES) : 1;
+        encoded.length > MAX_BATCH_BYTES && encoded.length < MAX_CUT_BYTES ? 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES) : 1;
     for (int count = Math.min(wanted, batch.size()); count > 1; count /= 2) {
       List<Piece> pieces = cut(batch, count, encoded.length * 3L / 2);
       if (!pieces.isEmpty()) {
