@@ -16,7 +16,9 @@ import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.RpcMethod;
 
 /**
- * Challenge and response: keeps a node from starting on a copy of a ZooKeeper that the operator runs, which no {@link RelocationGuard} sees. The node writes a random number to its catalog, and asks the workers that this lists whether theirs has it.
+ * Challenge and response: keeps a node from starting on a copy of a ZooKeeper that the operator
+ * runs, which no {@link RelocationGuard} sees. The node writes a random number to its catalog, and
+ * asks the workers that this lists whether theirs has it.
  */
 final class CatalogChallenge {
   private static final int WORKERS_ASKED = 16;
@@ -32,29 +34,40 @@ final class CatalogChallenge {
   private CatalogChallenge() {}
 
   static void serve(Node worker) {
-    worker.server().serve(ASK, asked -> {
-  // A read that follows a write does not lag.
-  worker.catalog().mark();
-  return new Response(worker.name(), worker.catalog().note(asked.note).equals(Optional.of(asked.number)));
-});
+    worker
+        .server()
+        .serve(
+            ASK,
+            asked -> {
+              // A read that follows a write does not lag.
+              worker.catalog().mark();
+              return new Response(
+                  worker.name(),
+                  worker.catalog().note(asked.note).equals(Optional.of(asked.number)));
+            });
   }
 
   /** Throws if a worker follows another catalog. One that does not answer proves nothing. */
   static void requireWorkersFollow(Node node) {
-    List<Member> workers = new ArrayList<>(node.retryUntilPresent(() -> Optional.of(node.catalog().members().workers())));
+    List<Member> workers =
+        new ArrayList<>(
+            node.retryUntilPresent(() -> Optional.of(node.catalog().members().workers())));
     if (workers.isEmpty()) {
       return;
     }
     Collections.shuffle(workers);
-    Challenge challenge = new Challenge("challenge of " + node.name(), ThreadLocalRandom.current().nextLong());
-    node.retryUntil(() -> {
+    Challenge challenge =
+        new Challenge("challenge of " + node.name(), ThreadLocalRandom.current().nextLong());
+    node.retryUntil(
+        () -> {
           node.catalog().putNote(challenge.note, challenge.number);
           return true;
         });
     List<Callable<Response>> calls =
         workers.stream()
             .limit(WORKERS_ASKED)
-            .<Callable<Response>>map(worker -> () -> node.client().call(worker.name(), ASK, challenge, CALL_LIMIT))
+            .<Callable<Response>>map(
+                worker -> () -> node.client().call(worker.name(), ASK, challenge, CALL_LIMIT))
             .toList();
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {

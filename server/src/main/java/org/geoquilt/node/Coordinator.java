@@ -92,8 +92,8 @@ public final class Coordinator {
     }
     Membership membership = new Membership(node);
     if (options.ensemble.isEmpty()) {
- CatalogChallenge.requireWorkersFollow(node);
-}
+      CatalogChallenge.requireWorkersFollow(node);
+    }
 
     Controller controller =
         node.own(

@@ -1,24 +1,24 @@
 package org.geoquilt.client;
 
-import java.util.function.UnaryOperator;
-import com.google.common.collect.Lists;
-import org.geoquilt.catalog.Protection;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.geoquilt.catalog.Protection;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.TableRule;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,7 +154,6 @@ class RestoredBindingsTest extends RestoreFixture {
     assertThat(asLoader("TABLE s.nests")).containsExactly("9");
   }
 
-
   @Test
   void testRulesOfRelease03KeepTheirOverloadInALaterBackup() throws Exception {
     sql.run("CREATE FUNCTION s.hidden(kind bigint) RETURNS boolean RETURN kind > 5");
@@ -177,9 +176,21 @@ class RestoredBindingsTest extends RestoreFixture {
     Snapshot earlier = snapshot;
     for (Table table : snapshot.namespace().tables()) {
       List<TableRule> rules =
-          Lists.transform(table.rules(), rule -> rule instanceof TableRule.View view ? new TableRule.View(uncast.apply(view.query()), view.sources(), false, true) : rule);
-      Protection protection = table.protection().withPolicies(Lists.transform(table.protection().policies(), policy -> policy.mapConditions(uncast)));
-      earlier = earlier.withTable(table.withRules(rules).withIdentity(table.identity().withProtection(protection)));
+          Lists.transform(
+              table.rules(),
+              rule ->
+                  rule instanceof TableRule.View view
+                      ? new TableRule.View(uncast.apply(view.query()), view.sources(), false, true)
+                      : rule);
+      Protection protection =
+          table
+              .protection()
+              .withPolicies(
+                  Lists.transform(
+                      table.protection().policies(), policy -> policy.mapConditions(uncast)));
+      earlier =
+          earlier.withTable(
+              table.withRules(rules).withIdentity(table.identity().withProtection(protection)));
     }
     return earlier;
   }

@@ -1,7 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
-import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.node.TestCluster.await;
@@ -32,7 +30,9 @@ import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
+import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
 import org.geoquilt.rpc.Incarnations;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -312,7 +312,8 @@ class CopiedClusterTest {
     try (Closer closer = Closer.create()) {
       Ensemble copy = startCopiedZooKeeper(closer);
 
-      assertThatThrownBy(() -> startBeside(copy, 2, closer)).hasMessageContainingAll(WORKER, "is a copy");
+      assertThatThrownBy(() -> startBeside(copy, 2, closer))
+          .hasMessageContainingAll(WORKER, "is a copy");
       startBeside(original.ensemble(), 3, closer);
     }
   }
@@ -326,7 +327,8 @@ class CopiedClusterTest {
       Ensemble moved = three.ensemble();
       for (int number : List.of(1, 2, 3)) {
         three.kill(Coordinator.name(number));
-        moved = moved.with(number, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)));
+        moved =
+            moved.with(number, HostAndPort.fromParts("127.0.0.1", FreePorts.take(Ensemble.PORTS)));
       }
       List<CompletableFuture<Node>> starts = new ArrayList<>();
       for (int number : List.of(1, 2)) {
@@ -427,20 +429,31 @@ class CopiedClusterTest {
     }
   }
 
-
   /** Starts a ZooKeeper server as an operator would, on a copy of the original's data. */
   private Ensemble startCopiedZooKeeper(Closer closer) throws IOException {
     int port = FreePorts.take(Ensemble.PORTS);
     Ensemble own = original.ensemble().with(1, HostAndPort.fromParts("127.0.0.1", port));
     Path data = copy(COORDINATOR).resolve(COORDINATOR).resolve("zookeeper");
-    EmbeddedZooKeeper server = new EmbeddedZooKeeper(new ZooKeeperDirectory(data), own, 1, FreePorts.onLoopback(port), Optional.empty(), () -> {});
+    EmbeddedZooKeeper server =
+        new EmbeddedZooKeeper(
+            new ZooKeeperDirectory(data),
+            own,
+            1,
+            FreePorts.onLoopback(port),
+            Optional.empty(),
+            () -> {});
     closer.register(server::close);
     return own;
   }
 
   private void startBeside(Ensemble zooKeeper, int number, Closer closer) {
-    Node node = nodeIn(scratch, Coordinator.name(number), FreePorts.take(1), zooKeeper, Relocation.NONE);
+    Node node =
+        nodeIn(scratch, Coordinator.name(number), FreePorts.take(1), zooKeeper, Relocation.NONE);
     closer.register(node::close);
-    Coordinator.start(node, new Coordinator.Options(number, Optional.empty(), LIMIT, Optional.empty(), false, Optional.empty()), () -> {});
+    Coordinator.start(
+        node,
+        new Coordinator.Options(
+            number, Optional.empty(), LIMIT, Optional.empty(), false, Optional.empty()),
+        () -> {});
   }
 }

@@ -1,9 +1,8 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.lexer.Lexer;
-import java.util.Collections;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
@@ -58,7 +58,11 @@ public final class CallBinding {
     this(text, session, describing, _ -> true);
   }
 
-  private CallBinding(List<Token> text, NameEnvironment session, BiConsumer<List<Token>, NameEnvironment> describing, Predicate<UserFunction> isCandidate) {
+  private CallBinding(
+      List<Token> text,
+      NameEnvironment session,
+      BiConsumer<List<Token>, NameEnvironment> describing,
+      Predicate<UserFunction> isCandidate) {
     this.isCandidate = isCandidate;
     this.text = text;
     this.session = session;
@@ -98,22 +102,38 @@ public final class CallBinding {
   }
 
   /**
-   * Returns stored SQL for a dump, with the casts that release 0.3 left out. They matter only if a function among its sources has another overload.
+   * Returns stored SQL for a dump, with the casts that release 0.3 left out. They matter only if a
+   * function among its sources has another overload.
    *
    * @param start makes a query of the text
    */
-  public static String forDump(String start, String stored, List<ViewSource> sources, NameEnvironment session, Namespace dumped) {
+  public static String forDump(
+      String start,
+      String stored,
+      List<ViewSource> sources,
+      NameEnvironment session,
+      Namespace dumped) {
     Set<Long> bound = sources.stream().map(ViewSource::oid).collect(Collectors.toSet());
     Map<Boolean, Set<String>> names =
         dumped.functions().stream()
-            .collect(Collectors.partitioningBy(each -> bound.contains(each.oid()), Collectors.mapping(UserFunction::bareName, Collectors.toSet())));
+            .collect(
+                Collectors.partitioningBy(
+                    each -> bound.contains(each.oid()),
+                    Collectors.mapping(UserFunction::bareName, Collectors.toSet())));
     if (Collections.disjoint(names.get(true), names.get(false))) {
       return stored;
     }
     List<Token> query = Lexer.tokens(start + " " + stored);
     List<Token> cast =
-        new CallBinding(query, new SnapshotEnvironment(session, session.snapshot().withNamespace(dumped)), CallBinding::describe, each -> bound.contains(each.oid())).text();
-    return cast.size() == query.size() ? stored : Token.written(cast.subList(Lexer.tokens(start).size(), cast.size()));
+        new CallBinding(
+                query,
+                new SnapshotEnvironment(session, session.snapshot().withNamespace(dumped)),
+                CallBinding::describe,
+                each -> bound.contains(each.oid()))
+            .text();
+    return cast.size() == query.size()
+        ? stored
+        : Token.written(cast.subList(Lexer.tokens(start).size(), cast.size()));
   }
 
   /** Returns the sources of such a query without the overloads that it does not call. */
@@ -132,10 +152,7 @@ public final class CallBinding {
   }
 
   private static CallBinding of(Statement.Query query, NameEnvironment session) {
-    return new CallBinding(
-        query.tokens(),
-        session,
-        CallBinding::describe);
+    return new CallBinding(query.tokens(), session, CallBinding::describe);
   }
 
   private static void describe(List<Token> query, NameEnvironment prober) {
@@ -196,7 +213,9 @@ public final class CallBinding {
   }
 
   private List<UserFunction> overloads(CallSite call) {
-    return FunctionBody.overloads(call, text, session.names()).stream().filter(isCandidate).toList();
+    return FunctionBody.overloads(call, text, session.names()).stream()
+        .filter(isCandidate)
+        .toList();
   }
 
   /** Notes the types of each probe's arguments, and gives a value of the call's type. */

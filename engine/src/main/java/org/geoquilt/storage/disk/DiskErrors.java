@@ -8,10 +8,24 @@ import org.geoquilt.error.SqlState;
 
 /** Turns a failed file operation into an error that says what to do about it. */
 public final class DiskErrors {
+  /** The caller has stopped waiting for an operation, which may yet take place. */
+  static final class HungDiskException extends IOException {
+    HungDiskException() {
+      super(DiskHealth.HUNG);
+    }
+  }
+
   private DiskErrors() {}
 
   public static SqlException of(String action, Path directory, IOException cause) {
     String reason = reason(cause);
+    if (cause instanceof HungDiskException) {
+      return new SqlException(
+          SqlState.UNAVAILABLE,
+          "the gateway could not " + action + ": " + reason,
+          "Use another gateway.",
+          cause);
+    }
     boolean full = meansFull(cause);
     return new SqlException(
         full ? SqlState.DISK_FULL : SqlState.IO_ERROR,

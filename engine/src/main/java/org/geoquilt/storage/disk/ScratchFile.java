@@ -64,7 +64,7 @@ public final class ScratchFile implements AutoCloseable {
 
   /** Whether a write would probably wait in the kernel, where nothing can cancel it. */
   public boolean isStalled() {
-    return volume.disk().isStalled();
+    return volume.disk().isStalled() && !volume.disk().isGivenUp();
   }
 
   /** Returns the number by which to read it. They count up from 0. */
@@ -155,6 +155,8 @@ public final class ScratchFile implements AutoCloseable {
         throw new IOException("it fails its checksum");
       }
       into.rewind();
+    } catch (DiskErrors.HungDiskException e) {
+      throw DiskErrors.of("read a scratch file", volume.path(), e);
     } catch (IOException e) {
       throw damaged(e);
     }

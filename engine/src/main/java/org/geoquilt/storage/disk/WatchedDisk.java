@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -40,6 +41,7 @@ public final class WatchedDisk {
   static final int STALLED_TICKS = 6;
 
   static final int HUNG_TICKS = 16;
+  private static final int GIVEN_UP_TICKS = 60;
 
   /** A write that found no room is remembered this long, since its file is soon deleted. */
   private static final int FULL_TICKS = 80;
@@ -83,7 +85,18 @@ public final class WatchedDisk {
   private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
   private final AtomicLong ticks = new AtomicLong();
   private volatile long oldestAge;
+  private volatile boolean givesUp;
+
+  /** The peak of the temporary bytes, which fades by an eighth at each tick. */
+  private volatile long recentTemporaryBytes;
+
   private volatile long fullUntilTick;
+
+  /** Asks the file system, as {@link #isShortOfSpace} last did. */
+  private volatile LongSupplier lackingBytes = () -> 0;
+
+  /** Whether the file system has ever shown a shortage. Under a quota it may never do so. */
+  private volatile boolean showsShortage;
 
   public WatchedDisk(DiskFile.Opener opener) {
     this.opener = opener;
@@ -91,7 +104,18 @@ public final class WatchedDisk {
 
   void tick() {
     long now = ticks.incrementAndGet();
+    long faded = recentTemporaryBytes / 8 * 7;
+    recentTemporaryBytes = Math.max(temporaryBytes.get(), faded);
     oldestAge = timers.stream().mapToLong(timer -> now - timer.firstTick).max().orElse(0);
+  }
+
+  /** From now on, callers stop waiting for a disk that hangs. Only scratch files can bear that. */
+  public void giveUpWhenHung() {
+    givesUp = true;
+  }
+
+  boolean isGivenUp() {
+    return givesUp && oldestAge >= GIVEN_UP_TICKS;
   }
 
   /** Whether an operation is so late that work would be done sooner elsewhere. */
@@ -111,33 +135,51 @@ public final class WatchedDisk {
 
   /** The same, for what may take so many ticks more. */
   <T> T timed(int allowedTicks, Operation<T> operation) throws IOException {
+    if (isGivenUp()) {
+      throw new DiskErrors.HungDiskException();
+    }
     Timer timer = new Timer(ticks.get() + allowedTicks);
     timers.add(timer);
     try {
-      return untimed(operation);
+      // An operation that is given up keeps its timer until it ends.
+      return untimed(
+          () -> {
+            try {
+              return operation.run();
+            } finally {
+              timers.remove(timer);
+            }
+          });
+    } catch (RuntimeException | Error e) {
+      timers.remove(timer);
+      throw e;
     } catch (IOException e) {
       if (DiskErrors.meansFull(e)) {
         fullUntilTick = ticks.get() + FULL_TICKS;
+        measure();
       }
       throw e;
-    } finally {
-      timers.remove(timer);
     }
   }
 
   /** Runs what takes as long as its file is large. */
-  private static <T> T untimed(Operation<T> operation) throws IOException {
-    if (!Thread.currentThread().isVirtual()) {
+  private <T> T untimed(Operation<T> operation) throws IOException {
+    if (!givesUp && !Thread.currentThread().isVirtual()) {
       return operation.run();
     }
     FutureTask<T> task = new FutureTask<>(operation::run);
     FOR_VIRTUAL_THREADS.execute(task);
-    try {
-      return Uninterruptibles.getUninterruptibly(task);
-    } catch (ExecutionException e) {
-      Throwables.throwIfUnchecked(e.getCause());
-      throw (IOException) e.getCause();
+    while (!isGivenUp()) {
+      try {
+        return Uninterruptibles.getUninterruptibly(task, TICK);
+      } catch (ExecutionException e) {
+        Throwables.throwIfUnchecked(e.getCause());
+        throw (IOException) e.getCause();
+      } catch (TimeoutException _) {
+        // Look at the disk again.
+      }
     }
+    throw new DiskErrors.HungDiskException();
   }
 
   static Operation<Void> doing(Action action) {
@@ -173,12 +215,24 @@ public final class WatchedDisk {
     return new DiskFile() {
       @Override
       public void read(long position, ByteBuffer into) throws IOException {
-        inPieces(position, into, file::read);
+        inPieces(
+            position,
+            into,
+            givesUp
+                ? (at, piece) ->
+                    piece.put(apart(at, ByteBuffer.allocate(piece.remaining()), file::read))
+                : timing(file::read));
       }
 
       @Override
       public void write(long position, ByteBuffer from) throws IOException {
-        inPieces(position, from, file::write);
+        inPieces(
+            position,
+            from,
+            givesUp
+                ? (at, piece) ->
+                    apart(at, ByteBuffer.allocate(piece.remaining()).put(piece).flip(), file::write)
+                : timing(file::write));
       }
 
       @Override
@@ -208,11 +262,22 @@ public final class WatchedDisk {
     void run(long position, ByteBuffer bytes) throws IOException;
   }
 
-  private void inPieces(long position, ByteBuffer bytes, Transfer transfer) throws IOException {
+  private Transfer timing(Transfer transfer) {
+    return (position, bytes) -> timed(doing(() -> transfer.run(position, bytes)));
+  }
+
+  /** A transfer that may be given up has a buffer of its own, which this returns rewound. */
+  private ByteBuffer apart(long position, ByteBuffer own, Transfer transfer) throws IOException {
+    timing(transfer).run(position, own);
+    return own.rewind();
+  }
+
+  private static void inPieces(long position, ByteBuffer bytes, Transfer transfer)
+      throws IOException {
     for (long start = position - bytes.position(); bytes.hasRemaining(); ) {
       int offset = bytes.position();
       int length = Math.min(bytes.remaining(), TRANSFER_BYTES);
-      timed(doing(() -> transfer.run(start + offset, bytes.slice(offset, length))));
+      transfer.run(start + offset, bytes.slice(offset, length));
       bytes.position(offset + length);
     }
   }
@@ -248,12 +313,28 @@ public final class WatchedDisk {
   }
 
   /**
-   * Whether a write has just found no room, or soon may. A node that stores so many bytes needs as
-   * many again for its merges.
+   * Whether a write may soon find no room. A node that stores so many bytes needs as many again for
+   * its merges. A write that has just failed counts only where the free space does not tell, since
+   * that room may be back.
    */
   public boolean isShortOfSpace(Path directory, long storedBytes) {
     long wanted =
         Math.min(directory.toFile().getTotalSpace() / 5, Math.max(AMPLE_BYTES, storedBytes));
-    return ticks.get() < fullUntilTick || directory.toFile().getUsableSpace() < wanted;
+    return isShortOfSpace(() -> wanted - directory.toFile().getUsableSpace());
+  }
+
+  boolean isShortOfSpace(LongSupplier byFreeSpace) {
+    lackingBytes = byFreeSpace;
+    // A scratch file is counted before it grows, and takes a while to go after it is closed.
+    return measure() > Math.max(temporaryBytes.get(), recentTemporaryBytes)
+        || (!showsShortage && ticks.get() < fullUntilTick);
+  }
+
+  private long measure() {
+    long lacking = lackingBytes.getAsLong();
+    if (lacking > 0) {
+      showsShortage = true;
+    }
+    return lacking;
   }
 }

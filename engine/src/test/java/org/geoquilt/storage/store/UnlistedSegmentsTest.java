@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.PartRef;
@@ -76,6 +78,29 @@ class UnlistedSegmentsTest {
     open().close();
 
     assertThat(directory.resolve("abandoned/without-manifest")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"without-manifest", "unlisted"})
+  void testEveryNameOnTheWayToWhatIsSetAsideIsSynced(String folder, @TempDir Path scratch)
+      throws IOException {
+    if (folder.equals("unlisted")) {
+      disk.failReads(file -> file.toString().endsWith(".layers"));
+    } else {
+      Files.delete(directory.resolve("segments/99-" + PartIdentity.NO_CLUSTER + ".layers"));
+    }
+    Path syncs = scratch.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      open().close();
+      recording.dump(syncs);
+    }
+
+    assertThat(RecordingFile.readAllEvents(syncs))
+        .extracting(sync -> Path.of(sync.getString("path")).normalize())
+        .contains(
+            directory, directory.resolve("abandoned"), directory.resolve("abandoned/" + folder));
   }
 
   private SegmentStore open() {

@@ -60,7 +60,9 @@ final class TaskRunner {
   /** Cuts it as finely as it can without sending much more: its rows may share a giant. */
   private void add(Batch batch, byte[] encoded) {
     int wanted =
-        encoded.length > MAX_BATCH_BYTES && encoded.length < MAX_CUT_BYTES ? 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES) : 1;
+        encoded.length > MAX_BATCH_BYTES && encoded.length < MAX_CUT_BYTES
+            ? 2 * Math.ceilDiv(encoded.length, MAX_BATCH_BYTES)
+            : 1;
     for (int count = Math.min(wanted, batch.size()); count > 1; count /= 2) {
       List<Piece> pieces = cut(batch, count, encoded.length * 3L / 2);
       if (!pieces.isEmpty()) {

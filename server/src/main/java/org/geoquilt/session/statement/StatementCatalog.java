@@ -103,7 +103,8 @@ final class StatementCatalog {
                           .orElseGet(context::snapshot),
                   services.catalog().sequences(),
                   this::visibleAccounts,
-                  context::mayWork, context)
+                  context::mayWork,
+                  context)
               .views());
       database =
           new SystemCatalog(

@@ -1,6 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.ViewSource;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -21,6 +20,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.RowSecurity;
@@ -175,7 +175,11 @@ public record RightsDump(Namespace namespace, Predicate<String> exists, Casts ca
           stored.mapConditions(
               text ->
                   SchemaDump.orStored(
-                      () -> casts.addTo("SELECT 1 FROM " + table + " WHERE", RowSecurity.currentText(stored, text, guarded, namespace), stored.sources()),
+                      () ->
+                          casts.addTo(
+                              "SELECT 1 FROM " + table + " WHERE",
+                              RowSecurity.currentText(stored, text, guarded, namespace),
+                              stored.sources()),
                       PolicyColumns.named(text, guarded)));
       return createPolicy(table, current, stored.permissive());
     }

@@ -1,8 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.ViewSource;
-import org.geoquilt.sql.planner.CallBinding;
-import org.geoquilt.sql.planner.NameEnvironment;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -28,6 +25,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
@@ -36,7 +34,9 @@ import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.security.RoleSettings;
 import org.geoquilt.security.User;
+import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.FunctionText;
+import org.geoquilt.sql.planner.NameEnvironment;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.tree.TableName;
 
@@ -53,7 +53,8 @@ public record SchemaDump(
     Supplier<Snapshot> snapshot,
     SequenceCounters counters,
     Supplier<Optional<Accounts>> accounts,
-    Predicate<Table> works, NameEnvironment session) {
+    Predicate<Table> works,
+    NameEnvironment session) {
   public List<SystemView> views() {
     return List.of(
         new SystemView(
@@ -159,7 +160,11 @@ public record SchemaDump(
                 null));
       }
     }
-    RightsDump rights = new RightsDump(namespace, new RoleGraph(accounts)::exists, (start, stored, sources) -> withCasts(start, stored, sources, namespace));
+    RightsDump rights =
+        new RightsDump(
+            namespace,
+            new RoleGraph(accounts)::exists,
+            (start, stored, sources) -> withCasts(start, stored, sources, namespace));
     for (CatalogObject object : namespace.lastingObjects().toList()) {
       switch (object) {
         case Schema schema ->
@@ -274,8 +279,11 @@ public record SchemaDump(
         .toList();
   }
 
-  private String withCasts(String start, String stored, List<ViewSource> sources, Namespace namespace) {
-    return sources.isEmpty() ? stored : CallBinding.forDump(start, stored, sources, session, namespace);
+  private String withCasts(
+      String start, String stored, List<ViewSource> sources, Namespace namespace) {
+    return sources.isEmpty()
+        ? stored
+        : CallBinding.forDump(start, stored, sources, session, namespace);
   }
 
   private String create(Table table, TableName name, Namespace namespace) {
@@ -289,7 +297,9 @@ public record SchemaDump(
       return form.formatted(
           name.sql(),
           columns.isEmpty() ? "" : " (" + names(columns) + ")",
-          orStored(() -> withCasts("", ViewText.current(view, namespace), view.sources(), namespace), view.query()));
+          orStored(
+              () -> withCasts("", ViewText.current(view, namespace), view.sources(), namespace),
+              view.query()));
     }
     return Stream.concat(
             table.namedColumns().stream().map(column -> column(column, table, namespace)),
