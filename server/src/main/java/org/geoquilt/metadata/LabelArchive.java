@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
@@ -302,22 +301,6 @@ final class LabelArchive {
                           committed(load, restores)
                               .map(found -> found.getVersion() < version)
                               .orElse(load.getId() < firstOpenId)));
-    }
-  }
-
-  /** Removes those of these labels whose committed loads meet the condition. */
-  void forget(Collection<String> labels, Predicate<CatalogProto.Load> condition) {
-    Map<Long, Optional<Long>> restores = new HashMap<>();
-    for (int bucket : labels.stream().map(LabelArchive::bucketOf).distinct().toList()) {
-      change(
-          bucket,
-          stored ->
-              stored
-                  .values()
-                  .removeIf(
-                      load ->
-                          labels.contains(load.getLabel())
-                              && committed(load, restores).filter(condition).isPresent()));
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
@@ -257,32 +256,22 @@ public final class LoadRecords {
     archive.forgetBefore(version, firstOpenId);
   }
 
-  /**
-   * Forgets each of these labels whose load is older than the snapshot, and has no table left in
-   * it. A producer goes with its last load.
-   */
-  public void forgetWithoutTables(Set<String> labels, Snapshot snapshot) {
+  /** Forgets all labels and producers as of a snapshot, if that has no table to hold their rows. */
+  public void forgetIfEmpty(Snapshot snapshot) {
     Namespace namespace = snapshot.namespace();
-    boolean isEmpty =
-        namespace.tables().stream()
-            .noneMatch(table -> table.storesRows() && !namespace.isTemporary(table));
-    Predicate<LoadRecord> isLost =
-        load ->
-            load.label() != null
-                && labels.contains(load.label())
-                && load.version() <= snapshot.version()
-                && (load.tables().isEmpty()
-                    ? isEmpty
-                    : load.tables().stream().allMatch(oid -> namespace.table(oid).isEmpty()));
+    if (namespace.tables().stream()
+        .anyMatch(table -> table.storesRows() && !namespace.isTemporary(table))) {
+      return;
+    }
     CatalogEntries.retryUntil(entries::catchUp);
     trimmer.archiveNow(
-        recent().stream().filter(isLost).map(LoadRecord::version).distinct().toList());
-    archive.forget(labels, load -> isLost.test(committed(load)));
-    labels.stream()
-        .flatMap(label -> ProducerLabel.parse(label).stream())
-        .map(ProducerLabel::producer)
-        .distinct()
-        .forEach(producer -> producers.forgetIf(producer, load -> isLost.test(committed(load))));
+        recent().stream()
+            .filter(load -> load.label() != null && load.version() <= snapshot.version())
+            .map(LoadRecord::version)
+            .distinct()
+            .toList());
+    forgetLabelsBefore(snapshot.version() + 1);
+    producers.forgetBefore(snapshot.version() + 1);
   }
 
   /** See {@link LoadTrimmer#keepLast}. */

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -214,17 +213,23 @@ public final class ProducerRecords {
         .isEmpty();
   }
 
-  /** Forgets a producer if its last load meets the condition. */
-  void forgetIf(String producer, Predicate<CatalogProto.Load> condition) {
-    String path = path(producer);
-    CatalogEntries.retryUntil(
-        () ->
-            entries
-                .read(path, CatalogProto.Load.parser())
-                .filter(last -> archive.committed(last.value()).filter(condition).isPresent())
-                .map(
-                    last ->
-                        entries.apply(List.of(new StoreOperation.Delete(path, last.revision()))))
-                .orElse(true));
+  /** Forgets the producers whose last loads came before this version. */
+  void forgetBefore(long version) {
+    for (String path : paths()) {
+      CatalogEntries.retryUntil(
+          () ->
+              entries
+                  .read(path, CatalogProto.Load.parser())
+                  .filter(
+                      last ->
+                          archive
+                              .committed(last.value())
+                              .filter(load -> load.getVersion() < version)
+                              .isPresent())
+                  .map(
+                      last ->
+                          entries.apply(List.of(new StoreOperation.Delete(path, last.revision()))))
+                  .orElse(true));
+    }
   }
 }

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
@@ -93,11 +92,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         transaction.soleCommand().requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
-      case "system.forget_lost_loads/any" ->
-          services
-              .catalog()
-              .loadRecords()
-              .forgetWithoutTables(Set.copyOf(arguments), services.catalog().latest());
+      case "system.forget_lost_loads/0" ->
+          services.catalog().loadRecords().forgetIfEmpty(services.catalog().latest());
       case "system.create_snapshot/1" ->
           history.createSnapshot(arguments.getFirst().strip(), context.setting(Setting.AS_OF));
       case "system.create_snapshot/2" ->
@@ -188,8 +184,6 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
     boolean fives = call.procedure().matches("system\\.restore_(plain_)?labels") && count % 5 == 0;
     if (call.procedure().equals("system.restore_audit") && count % AuditView.COLUMNS == 0) {
       return call.procedure() + "/nines";
-    } else if (call.procedure().equals("system.forget_lost_loads")) {
-      return call.procedure() + "/any";
     }
     return call.procedure() + "/" + (pairs ? "pairs" : fives ? "fives" : count);
   }

@@ -96,7 +96,6 @@ class RestoreBesideOthersTest extends RestoreFixture {
     Manifest spoiled = new Manifest(1, "", unused, whole.tables(), List.of());
     Files.delete(backup.resolve("manifest.json"));
     new Manifest(
-            "",
             2,
             "",
             List.of(),

@@ -1,14 +1,14 @@
 package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.client.backup.Manifest;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
@@ -80,60 +80,63 @@ class RestoredLabelsTest extends RestoreFixture {
         .doesNotContain("monday");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void testLoadsThatARestoreTookBackCanBeSentAgain(boolean namesItsCluster) throws Exception {
-    String day = "day-" + namesItsCluster;
+  @Test
+  void testLoadsThatARestoreTookBackCanBeSentAgain() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");
-    load(day + 1);
+    load("first");
     load("producer:buoy:1");
     trip.backUp(backup);
-    load(day + 2);
+    load("second");
     load("producer:buoy:2");
     load("producer:tag:1");
     trip.empty();
-    if (namesItsCluster) {
-      sql.run("CREATE TABLE newer (n int)");
-    } else {
-      removeClusterFromBackup();
-    }
     trip.restore(backup);
 
-    for (String lost : List.of(day + 2, "producer:buoy:2", "producer:tag:1")) {
+    for (String lost : List.of("second", "producer:buoy:2", "producer:tag:1")) {
       assertThat(sql.run("SELECT 1 FROM system.loads WHERE label = '" + lost + "'")).isEmpty();
       load(lost);
     }
-    for (String stored : List.of(day + 1, day + 2, "producer:buoy:1", "producer:buoy:2")) {
+    for (String stored : List.of("first", "second", "producer:buoy:1", "producer:buoy:2")) {
       assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
     }
     assertThat(sql.run("SELECT count(*) FROM fixes")).containsExactly("5");
+    assertThat(sql.run("SELECT tables FROM system.loads WHERE label = 'first'"))
+        .containsExactly("{fixes}");
     sql.run("CALL system.forget_producer('buoy')");
     sql.run("CALL system.forget_producer('tag')");
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void testLabelsStayWhereTheirRowsMayLiveOn(boolean isForeign) throws Exception {
+  @ValueSource(
+      strings = {
+        "CREATE TABLE aside AS TABLE fixes; DROP TABLE fixes",
+        "CREATE TABLE aside (n int); CALL system.append('fixes', 'aside')",
+        "ALTER TABLE fixes RENAME TO aside"
+      })
+  void testLabelsStayWhereTheirRowsMayLiveOn(String move) throws Exception {
+    String label = "kept" + move.length();
     sql.run("CREATE TABLE fixes (n int)");
     trip.backUp(backup);
-    load("kept-" + isForeign);
+    load(label);
     load("producer:kept:1");
-    if (isForeign) {
-      sql.run("CREATE TABLE aside AS TABLE fixes; DROP TABLE fixes");
-      removeClusterFromBackup();
-    } else {
-      sql.run("ALTER TABLE fixes RENAME TO aside");
-    }
+    sql.run(move);
     trip.restore(backup);
 
-    for (String stored : List.of("kept-" + isForeign, "producer:kept:1")) {
+    for (String stored : List.of(label, "producer:kept:1")) {
       assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
     }
     sql.run("CALL system.forget_producer('kept')");
   }
 
-  private void removeClusterFromBackup() throws IOException {
-    Manifest saved = Manifest.verified(backup);
-    new Manifest(1, "", saved.definitions(), saved.tables(), saved.labels()).writeTo(backup);
+  @Test
+  @KnownBug(name = "restore-keeps-later-labels", failsWith = "is already committed")
+  void testLostLoadCanBeSentAgainBesideAnotherTable() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    trip.backUp(backup);
+    load("lost");
+    sql.run("DROP TABLE fixes; CREATE TABLE unrelated AS SELECT 1 AS n");
+    trip.restore(backup);
+
+    assertThatCode(() -> load("lost")).doesNotThrowAnyException();
   }
 }

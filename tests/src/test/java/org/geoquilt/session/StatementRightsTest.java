@@ -105,7 +105,7 @@ class StatementRightsTest extends RightsFixture {
       CALL system.advance('ann.nests', 1)
       CALL system.forget_labels(1)
       CALL system.forget_producer('feed')
-      CALL system.forget_lost_loads('june')
+      CALL system.forget_lost_loads()
       CALL system.forget_history()
       CALL system.create_snapshot('made')
       CALL system.release_snapshot('before')

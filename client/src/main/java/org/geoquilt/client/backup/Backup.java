@@ -61,7 +61,6 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables, nextFile) : Map.of();
     Manifest manifest =
         new Manifest(
-            LaterLoads.identityOf(connection),
             snapshot,
             taken,
             definitions,
@@ -96,7 +95,6 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
       snapshots.put(
           name,
           new Manifest(
-              "",
               Long.parseLong(named.get(1)),
               named.get(2),
               definitions,

@@ -5,71 +5,47 @@ import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.geoquilt.client.TextResults;
-import org.geoquilt.data.format.Quoting;
 
 /**
- * The labelled loads that a cluster has committed, and a backup lacks. A full restore into the
- * cluster of the backup, or into one without tables, sets that cluster back. So it forgets those
- * whose tables are gone, or their senders would be told that the rows are stored.
+ * The labelled loads that a cluster has committed, and a backup lacks. If the cluster has no table,
+ * their rows are surely gone, and a full restore takes their labels back. Otherwise the rows may
+ * live on in any table, so the labels stay.
  */
 record LaterLoads(Connection connection, Manifest backup) {
   private static final int LABELS_IN_A_REMARK = 10;
   private static final String WITHOUT_TABLES =
       "SELECT label FROM system.loads WHERE label <> '' AND state = 'committed' AND cardinality(tables) = 0 ORDER BY version";
-  private static final String POSITIONS =
-      "SELECT 'producer:' || name || ':' || number::text FROM system.producers";
+  private static final String UNLISTED_POSITIONS =
+      "SELECT 'producer:' || name || ':' || number::text FROM system.producers EXCEPT SELECT label FROM system.loads";
 
-  static String identityOf(Connection connection) throws SQLException {
-    return TextResults.values(connection, "TABLE system.identity").getFirst();
-  }
-
-  /** Returns remarks. No rollback undoes this, so it belongs just before the commit. */
-  List<String> takeBack(boolean hadNoTables) throws SQLException {
-    Set<String> forgotten = unsaved();
-    if (hadNoTables || backup.cluster().equals(identityOf(connection))) {
-      // Any producer may stand elsewhere than in the backup, which gives it its number again.
-      forget(Iterables.concat(forgotten, TextResults.values(connection, POSITIONS)));
+  /** Returns remarks. No rollback undoes this, so only the backup's labels should follow it. */
+  List<String> takeBack() throws SQLException {
+    Set<String> later = unsaved();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("CALL system.forget_lost_loads()");
     }
-    Set<String> kept = unsaved();
-    forgotten.removeAll(kept);
-    List<String> remarks = new ArrayList<>();
-    if (!forgotten.isEmpty()) {
-      remarks.add(remark(forgotten, "are free, so send them again"));
+    if (later.isEmpty()) {
+      return List.of();
     }
-    if (!kept.isEmpty()) {
-      remarks.add(remark(kept, "stay committed, so send them again under new ones"));
-    }
-    return remarks;
+    String fate =
+        Collections.disjoint(later, unsaved())
+            ? "Their labels are free, so send them again"
+            : "Their labels stay committed, since other tables may have their rows. Send those that are lost under new ones";
+    return List.of(
+        "Warning: the backup lacks %d labelled loads that have no table. %s: %s"
+            .formatted(
+                later.size(), fate, String.join(", ", Iterables.limit(later, LABELS_IN_A_REMARK))));
   }
 
   private Set<String> unsaved() throws SQLException {
     Set<String> labels = new LinkedHashSet<>(TextResults.values(connection, WITHOUT_TABLES));
+    labels.addAll(TextResults.values(connection, UNLISTED_POSITIONS));
     labels.removeAll(Set.copyOf(Lists.transform(backup.labels(), SavedLabel::label)));
     return labels;
-  }
-
-  private void forget(Iterable<String> labels) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      for (List<String> some : Iterables.partition(labels, SavedLabel.LABELS_A_CALL)) {
-        statement.execute(
-            some.stream()
-                .map(Quoting::literal)
-                .collect(Collectors.joining(", ", "CALL system.forget_lost_loads(", ")")));
-      }
-    }
-  }
-
-  private static String remark(Collection<String> labels, String fate) {
-    return "Warning: the backup lacks %d labelled loads whose tables are gone. Their labels %s: %s"
-        .formatted(
-            labels.size(), fate, String.join(", ", Iterables.limit(labels, LABELS_IN_A_REMARK)));
   }
 }

@@ -32,7 +32,7 @@ import org.geoquilt.data.format.Quoting;
  *
  * <pre>
  * File       := {"format": 4, "sha256": hex, "backup": Backup}
- * Backup     := {"cluster": text, "snapshot": number, "taken": text, "definitions": [Definition*],
+ * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
  *                "audit": [[text*]*], "dependencies": [[text, text]*], "gaps": [text*],
  *                "snapshots": [Named*]}
@@ -44,9 +44,8 @@ import org.geoquilt.data.format.Quoting;
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
- * Format 3 has no cluster, dependencies, gaps or plain labels.
+ * Format 3 has no dependencies, gaps or plain labels.
  *
- * @param cluster the identity of the cluster that was backed up; empty if that is not known
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
  * @param labels of the loads that the snapshot shows
@@ -56,7 +55,6 @@ import org.geoquilt.data.format.Quoting;
  * @param namedSnapshots the tables of each named snapshot. They may share files with the others
  */
 public record Manifest(
-    String cluster,
     long snapshot,
     String taken,
     List<Definition> definitions,
@@ -127,17 +125,7 @@ public record Manifest(
       List<Definition> definitions,
       List<Rows> tables,
       List<SavedLabel> labels) {
-    this(
-        "",
-        snapshot,
-        taken,
-        definitions,
-        tables,
-        labels,
-        List.of(),
-        List.of(),
-        List.of(),
-        Map.of());
+    this(snapshot, taken, definitions, tables, labels, List.of(), List.of(), List.of(), Map.of());
   }
 
   /** Returns a manifest of some of the definitions and their rows, without labels or an audit. */
@@ -150,16 +138,7 @@ public record Manifest(
             .collect(Collectors.toSet());
     List<Rows> files = tables.stream().filter(file -> stored.contains(file.table)).toList();
     return new Manifest(
-        cluster,
-        snapshot,
-        taken,
-        kept,
-        files,
-        List.of(),
-        List.of(),
-        dependencies,
-        List.of(),
-        Map.of());
+        snapshot, taken, kept, files, List.of(), List.of(), dependencies, List.of(), Map.of());
   }
 
   /** This manifest, and then those of its named snapshots. */
@@ -181,11 +160,7 @@ public record Manifest(
   }
 
   private JsonNode toJson() {
-    ObjectNode backup =
-        JSON.createObjectNode()
-            .put("cluster", cluster)
-            .put("snapshot", snapshot)
-            .put("taken", taken);
+    ObjectNode backup = JSON.createObjectNode().put("snapshot", snapshot).put("taken", taken);
     ArrayNode statements = backup.putArray("definitions");
     for (Definition each : definitions) {
       statements
@@ -223,7 +198,6 @@ public record Manifest(
 
   private static Manifest of(JsonNode backup) {
     return new Manifest(
-        text(backup, "cluster"),
         backup.path("snapshot").asLong(),
         text(backup, "taken"),
         list(

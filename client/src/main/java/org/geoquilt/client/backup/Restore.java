@@ -128,7 +128,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
     if (selection.equals(RestoreSelection.EVERYTHING)) {
-      said.addAll(new LaterLoads(connection, manifest).takeBack(hadNoTables));
+      said.addAll(new LaterLoads(connection, manifest).takeBack());
     }
     SavedLabel.restoreAll(connection, manifest.labels());
     manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));

@@ -28,7 +28,7 @@ import org.geoquilt.data.format.Quoting;
  */
 public record SavedLabel(
     String label, String rows, String user, String digest, String tables, boolean plain) {
-  static final int LABELS_A_CALL = 5000;
+  private static final int LABELS_A_CALL = 5000;
 
   private static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
 

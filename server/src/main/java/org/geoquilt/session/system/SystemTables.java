@@ -75,11 +75,6 @@ public record SystemTables(
             this::loads),
         new SystemView(
             "system",
-            "identity",
-            "cluster text",
-            () -> services.catalog().lineage().stream().map(lineage -> row(lineage.cluster()))),
-        new SystemView(
-            "system",
             "tiles",
             "id text, geom geometry, weight float8, replicas text, healthy_replicas int4",
             this::tiles),
