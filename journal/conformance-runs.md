@@ -153,3 +153,16 @@ The runs found three bugs. Each is mended and has a test, but the suites were no
 | 4 | sqlsmith | Two standard deviations are 0 here, and look like rounding errors there. One Voronoi ring starts elsewhere, and one statement draws random points. |
 
 dbt-postgres and Grafana could not be installed, so their queries are still only replayed.
+
+## PostGIS's suite before release 0.4
+
+At 443525f8, on three workers, `regress/core` had 6,132 statements. Of those, 2,782 were equal, 2,342 refused, 975 rejected by both, 4 answered and 29 silently different. None gave an internal error.
+The differences in `cluster`, and the sliver and the corner in `mvt`, are gone.
+
+| different | where | why |
+|--:|---|---|
+| 9 | `regress_brin_index`, `regress_index`, `tickets` | `ST_GeneratePoints` draws other points for a seed. |
+| 8 | `estimatedextent` | The estimate needs no `ANALYZE` (1) and is not widened (2). After a table was emptied it is NULL, where PostGIS keeps its old statistics (5). |
+| 8 | `delaunaytriangles` (4), `mvt` (3), `polygonize` | The polygons are the same, in another order or with rings that start elsewhere. |
+| 3 | `knn_recheck` (2), `tickets` | The last bits of a distance decide, as in 0.2. |
+| 1 | `mvt` | Geoquilt keeps the point beside an empty polygon. |

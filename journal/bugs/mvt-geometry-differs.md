@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Left.** Nearly all other differences are in invalid polygons, or in parts under a unit wide, which two libraries snap differently. A point beside an empty polygon is still kept.
+To match them would take a copy of PostGIS's clipping library, and a refusal would fail ordinary tiles. `VectorTilesAgainstPostgisTest.testPartUnderAUnitWideHasTheSameVertices` is expected to fail.

@@ -12,5 +12,7 @@
 
 **Cost.** None.
 
-**Left on purpose.** These were judged, and not attempted. GEOS 3.11 gives only the first piece of an offset curve, and PostGIS 3.3 denies that a geography covers itself; to follow them would lose right answers.
-Where an overlay's inputs give a place two heights, neither is more right. `ST_RemoveRepeatedPoints` shares its test with `ST_SnapToGrid`, whose rounding makes a -0 that must equal 0.
+**Left on purpose.** These were judged, and not attempted. [Offset curves](offset-curve-differs.md) were mended later. PostGIS 3.3 denies that a geography covers itself. To follow it, or to refuse, would lose right answers.
+Where an overlay's inputs give a place two heights, neither is more right. Of 790 small random overlays, two differed in a height, and both guessed it for a flat input.
+A refusal would stop the ordinary clipping of shapes with heights. `ExtremeShapesTest.testOverlayGuessesAMissingHeightAsPostgisDoes` is expected to fail.
+`ST_RemoveRepeatedPoints` shares its test with `ST_SnapToGrid`, whose rounding makes a -0 that must equal 0.

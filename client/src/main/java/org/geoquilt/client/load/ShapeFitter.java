@@ -51,10 +51,7 @@ final class ShapeFitter {
     if (declared == Type.GEOGRAPHY && column == Type.GEOMETRY) {
       requireStraightEnough(shape);
     }
-    Geometry moved =
-        functions
-            .get()
-            .transform(shape.getSRID() == target ? shape : withoutVerticalDatum(shape), target);
+    Geometry moved = transformed(shape, target);
     requireOnGlobe(moved);
     if (declared == Type.GEOMETRY
         && column == Type.GEOGRAPHY
@@ -85,6 +82,17 @@ final class ShapeFitter {
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? functions.get().makeValid(moved)
         : moved;
+  }
+
+  private Geometry transformed(Geometry shape, int target) {
+    try {
+      return functions
+          .get()
+          .transform(shape.getSRID() == target ? shape : withoutVerticalDatum(shape), target);
+    } catch (SqlException e) {
+      throw new SqlException(
+          e.state(), e.getMessage() + "; --from-srid names another system for the file", null, e);
+    }
   }
 
   /** Heights cannot be transformed, so they are carried along as they are. */

@@ -205,4 +205,15 @@ class ExtremeShapesTest {
                     shape("POLYGON Z((1 1 50,4 4 10,3 1 33,1 1 50))"), Type.GEOMETRY));
     assertThat(touch.getCoordinate().getZ()).isBetween(36.66, 36.67);
   }
+
+  @Test
+  void testOffsetCurveFollowsAnExposedEnd() {
+    Geometry curve =
+        (Geometry)
+            value(
+                "st_offsetcurve",
+                new Expr.Constant(shape("LINESTRING(8.3 0.9,5.1 8.4,7.4 6.7)"), Type.GEOMETRY),
+                Expressions.number("5"));
+    assertThat(curve.getLength()).isBetween(24.926, 24.927);
+  }
 }

@@ -27,7 +27,6 @@ import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.function.spatial.algorithm.Snapping;
-import org.geoquilt.expression.function.spatial.algorithm.StyledBuffer;
 import org.geoquilt.expression.function.spatial.algorithm.TrimmedOffset;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
@@ -42,7 +41,6 @@ import org.locationtech.jts.geom.MultiPoint;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Puntal;
-import org.locationtech.jts.operation.buffer.BufferParameters;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 
 /** Functions that cut lines where they meet, build areas from them, or change their vertices. */
@@ -151,13 +149,9 @@ public final class LineworkFunctions {
             Geodesy.simpleParts(lines).stream()
                 .flatMap(
                     line ->
-                        Geometries.parts(offsetOfOne(ShapeChecks.line(line), distance)).stream())
+                        Geometries.parts(TrimmedOffset.of(ShapeChecks.line(line), distance))
+                            .stream())
                 .toList());
-  }
-
-  private static Geometry offsetOfOne(LineString line, double distance) {
-    Geometry untrimmed = new StyledBuffer(distance, new BufferParameters()).beside(line);
-    return untrimmed != null ? untrimmed : TrimmedOffset.of(line, distance);
   }
 
   private static Geometry lineThrough(Geometry points) {

@@ -17,7 +17,6 @@ import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.operation.buffer.BufferOp;
 import org.locationtech.jts.operation.buffer.BufferParameters;
-import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.operation.relateng.RelateNG;
@@ -95,32 +94,9 @@ public record StyledBuffer(double distance, BufferParameters style) {
   }
 
   /**
-   * The offset of an open line, in its direction; a negative distance is to the right. Null if it
-   * would have to be trimmed, since the line comes back near it.
+   * Returns the untrimmed offset of a path that has a corner and no repeated vertices, in its
+   * direction. A negative distance is to the right.
    */
-  public LineString beside(LineString line) {
-    Coordinate[] path = path(line);
-    if (path.length < 3
-        || CoordinateArrays.isRing(path)
-        || !line.isSimple()
-        || !Double.isFinite(distance * distance)) {
-      return null;
-    }
-    Coordinate[] distinct = rawOffset(path);
-    if (distinct.length < 2) {
-      return null;
-    }
-    LineString offset = line.getFactory().createLineString(distinct);
-    IndexedFacetDistance gap = new IndexedFacetDistance(line);
-    Geometry vertices = line.getFactory().createMultiPointFromCoords(distinct);
-    return gap.distance(vertices) > (1 - 1e-6) * Math.abs(distance)
-            && gap.distance(offset) > (FAR - SHORT_EDGE) * Math.abs(distance)
-            && offset.isSimple()
-        ? offset
-        : null;
-  }
-
-  /** The path has a corner, and no repeated vertices. */
   Coordinate[] rawOffset(Coordinate[] path) {
     RawOffsets offsets = new RawOffsets(Math.abs(distance), style);
     List<Coordinate> curve =
