@@ -138,6 +138,7 @@ final class ChunkMessages {
           .addColumnsBuilder()
           .setPosition(column.column())
           .setNulls(column.nulls())
+          .setCharacters(column.characters())
           .setDistinct(ByteString.copyFrom(column.distinct()))
           .setFrequent(ByteString.copyFrom(column.frequent()))
           .setQuantiles(ByteString.copyFrom(column.quantiles()));
@@ -154,6 +155,7 @@ final class ChunkMessages {
                     new ColumnStatistics(
                         column.getPosition(),
                         column.getNulls(),
+                        column.getCharacters(),
                         column.getDistinct().toByteArray(),
                         column.getFrequent().toByteArray(),
                         column.getQuantiles().toByteArray()))

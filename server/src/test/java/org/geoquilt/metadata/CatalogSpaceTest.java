@@ -49,7 +49,7 @@ class CatalogSpaceTest {
 
   private static Table sketched(Table table) {
     ColumnStatistics column =
-        new ColumnStatistics(0, 0, new byte[SKETCH_BYTES], new byte[0], new byte[0]);
+        new ColumnStatistics(0, 0, 0, new byte[SKETCH_BYTES], new byte[0], new byte[0]);
     return table.withStatistics(new TableStatistics(table.rows(), List.of(column)));
   }
 

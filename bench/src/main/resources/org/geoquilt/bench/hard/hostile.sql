@@ -76,9 +76,9 @@ SELECT count(*) FROM hostile_points a JOIN hostile_points b ON ST_DWithin(a.geom
 -- many neighbours
 SELECT count(*) FROM hostile_squares a, LATERAL (SELECT id FROM hostile_points b ORDER BY a.geom <-> b.geom LIMIT 100000) n
 -- a large broadcast
-SELECT max(length(b.body)) FROM hostile_points a JOIN hostile_texts b ON a.id < b.id AND b.id < 1200
+SELECT max(length(b.body)) FROM hostile_points a LEFT JOIN hostile_texts b ON a.id < b.id AND b.id < 1200
 -- a larger broadcast
-SELECT max(length(b.body)) FROM hostile_points a JOIN hostile_texts b ON a.id < b.id
+SELECT max(length(b.body)) FROM hostile_points a LEFT JOIN hostile_texts b ON a.id < b.id
 -- many small shapes broadcast
 SELECT count(*) FROM hostile_points a JOIN (SELECT ST_Translate(geom, k, 0) AS geom FROM hostile_points, generate_series(1, 8) k) b
 ON ST_DWithin(ST_Translate(a.geom, 0, 1), b.geom, 0.01)

@@ -11,12 +11,13 @@ import org.apache.datasketches.kll.KllDoublesSketch;
  * One column's sketches, in the library's serial forms, which its later releases read too.
  *
  * @param column its position
+ * @param characters of all its strings, or 0 if they were not counted
  * @param distinct HyperLogLog, of the values' {@link SketchKeys}
  * @param frequent Misra-Gries, of the same
  * @param quantiles KLL, of numbers and times; empty for other types
  */
 public record ColumnStatistics(
-    int column, long nulls, byte[] distinct, byte[] frequent, byte[] quantiles) {
+    int column, long nulls, long characters, byte[] distinct, byte[] frequent, byte[] quantiles) {
   /** A standard error of 3%, in half a KiB. */
   static final int LOG_REGISTERS = 10;
 
@@ -29,12 +30,14 @@ public record ColumnStatistics(
   static ColumnStatistics of(
       int column,
       long nulls,
+      long characters,
       HllSketch distinct,
       FrequentLongsSketch frequent,
       KllDoublesSketch quantiles) {
     return new ColumnStatistics(
         column,
         nulls,
+        characters,
         distinct.toCompactByteArray(),
         frequent.toByteArray(),
         quantiles.toByteArray());
@@ -61,6 +64,7 @@ public record ColumnStatistics(
     return of(
         column,
         nulls + other.nulls,
+        characters + other.characters,
         union.getResult(),
         frequentSketch().merge(other.frequentSketch()),
         ranks);
@@ -75,6 +79,7 @@ public record ColumnStatistics(
     return other instanceof ColumnStatistics that
         && column == that.column
         && nulls == that.nulls
+        && characters == that.characters
         && Arrays.equals(distinct, that.distinct)
         && Arrays.equals(frequent, that.frequent)
         && Arrays.equals(quantiles, that.quantiles);

@@ -67,6 +67,7 @@ public final class StatisticsCollector {
     final KllDoublesSketch quantiles =
         KllDoublesSketch.newHeapInstance(ColumnStatistics.QUANTILE_K);
     long nulls;
+    long characters;
 
     /** A direct-mapped cache of keys that need not be counted again; made when it may pay. */
     long[] recent;
@@ -108,13 +109,16 @@ public final class StatisticsCollector {
       if (value != null) {
         frequent.update(SketchKeys.of(value), weight);
       }
+      if (value instanceof String text) {
+        characters += (long) text.length() * weight;
+      }
       if (value instanceof Number number && Double.isFinite(number.doubleValue())) {
         quantiles.update(number.doubleValue(), weight);
       }
     }
 
     ColumnStatistics statistics() {
-      return ColumnStatistics.of(column, nulls, distinct, frequent, quantiles);
+      return ColumnStatistics.of(column, nulls, characters, distinct, frequent, quantiles);
     }
   }
 }

@@ -19,6 +19,7 @@ public final class ValueDistribution {
       Caffeine.newBuilder().weakKeys().build();
 
   private final double nulls;
+  private final double characters;
   private final double distinct;
   private final Map<Long, Double> common = new HashMap<>();
   private final double ofAnyOther;
@@ -34,6 +35,7 @@ public final class ValueDistribution {
 
   private ValueDistribution(ColumnStatistics column, long rows) {
     nulls = (double) column.nulls() / rows;
+    characters = (double) column.characters() / rows;
     distinct = Math.max(1, column.distinctSketch().getEstimate());
     FrequentLongsSketch frequent = column.frequentSketch();
     double rest = 1 - nulls;
@@ -55,6 +57,11 @@ public final class ValueDistribution {
 
   public double nulls() {
     return nulls;
+  }
+
+  /** In the mean row's string. */
+  public double characters() {
+    return characters;
   }
 
   /** At least 1. */

@@ -41,6 +41,11 @@ public record CardinalityEstimator(Snapshot snapshot) {
     };
   }
 
+  /** The mean size of a column's values. Only stored strings are known to be long. */
+  public double bytes(Plan plan, int column) {
+    return Long.BYTES + distribution(plan, column).map(ValueDistribution::characters).orElse(0.0);
+  }
+
   /** The rows of the largest table under the plan, unfiltered. */
   public double largestTable(Plan plan) {
     return plan instanceof Scan scan

@@ -87,6 +87,17 @@ final class JoinGraph {
     return ids.stream().<Expr>mapToObj(id -> new Expr.Input(id, types.get(id))).toList();
   }
 
+  /** The mean size of a row with the relations' columns of these ids. */
+  double rowBytes(BitSet ids) {
+    return relations.stream()
+        .flatMapToDouble(
+            relation ->
+                relation.ids().stream()
+                    .filter(ids::get)
+                    .mapToDouble(id -> estimates.bytes(relation.plan(), id - relation.firstId())))
+        .sum();
+  }
+
   /** Adds a plan, and returns its columns. */
   private List<Expr> add(Plan plan) {
     if (!absorbs(plan)) {

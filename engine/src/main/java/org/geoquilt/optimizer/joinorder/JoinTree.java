@@ -256,6 +256,7 @@ final class JoinTree {
           residual);
     } else {
       far.narrow(unjoined.stillRead(on, far.ids()), graph);
+      cost += connected ? 0 : NetworkCost.ofHolding(far.rows * graph.rowBytes(far.ids()));
       join(trunk, JoinKind.INNER, far.plan(), far.ids(), on);
     }
   }

@@ -14,7 +14,15 @@ final class NetworkCost {
   /** Dearer than any way in which the other side could probe. */
   private static final double GIANT = 2 * POINT;
 
+  /** Any node has room for a broadcast of this size. */
+  private static final double HARMLESS_BYTES = 16 << 20;
+
   private NetworkCost() {}
+
+  /** What a cross join's side costs besides its rows, since it cannot spill. */
+  static double ofHolding(double bytes) {
+    return BROADCAST * Math.max(0, bytes - HARMLESS_BYTES) / Long.BYTES;
+  }
 
   static double ofBroadcast(double rows) {
     return BROADCAST * rows;
