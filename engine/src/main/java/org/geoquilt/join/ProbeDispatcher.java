@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
 import static org.geoquilt.join.ProbeSubsets.renumber;
@@ -10,11 +11,8 @@ import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -54,14 +52,11 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.scan.DistinctRows;
 import org.geoquilt.scan.SecondaryRows;
 import org.geoquilt.scan.StoredColumn;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * Finds the matches of each batch of probes, by the {@link ProbeStrategy} that is chosen for it.
  */
 final class ProbeDispatcher {
-  /** A shape with no more is as quick to search for again as to recognise. */
-  private static final int FEW_VERTICES = 16;
 
   private final JoinEdge edge;
   private final Supplier<LookupSource> side;
@@ -329,22 +324,6 @@ final class ProbeDispatcher {
     return repeated(
         distinct,
         searchEach(computed.take(first), distances == null ? null : distances.take(first)));
-  }
-
-  /** For each row, the first with the very same large shape and its distance, or else itself. */
-  private static int[] firstAlike(Vector shapes, Vector distances) {
-    IdentityHashMap<Geometry, Map<Object, Integer>> firsts = new IdentityHashMap<>(2);
-    int[] alike = RowNumbers.range(0, shapes.size());
-    for (int row = 0; row < alike.length; row++) {
-      if (shapes.get(row) instanceof Geometry shape && shape.getNumPoints() > FEW_VERTICES) {
-        Integer first =
-            firsts
-                .computeIfAbsent(shape, _ -> new HashMap<>())
-                .putIfAbsent(distances == null ? null : distances.get(row), row);
-        alike[row] = first == null ? row : first;
-      }
-    }
-    return alike;
   }
 
   private Iterator<CandidatePairs> searchEach(Vector shapes, Vector distances) {

@@ -101,4 +101,17 @@ class RepeatedGiantsTest {
                 "SELECT spilled_bytes < 20 << 20 FROM system.queries WHERE sql = '" + query + "'"))
         .containsExactly("t");
   }
+
+  /** Each batch of a shuffle brings a copy of its own. */
+  @Test
+  void testCopiesFromAShuffleAreSearchedForOnce() throws SQLException {
+    String query =
+        "SELECT count(*) FROM (SELECT any_value(p.g) AS g FROM dust d JOIN parks p ON ST_Intersects(p.g, d.g) GROUP BY ST_X(d.g), ST_Y(d.g)) q WHERE EXISTS (SELECT FROM plots h WHERE ST_Intersects(h.g, q.g))";
+    try (SqlClient shuffling = new SqlClient(CLUSTER.connect())) {
+      shuffling.run("SET geoquilt.gather_rows = 5000");
+      assertThat(shuffling.run(query)).containsExactly("39800");
+      assertThat(String.join("\n", shuffling.run("EXPLAIN ANALYZE " + query)))
+          .containsPattern("tree search: \\d{1,2}\\b");
+    }
+  }
 }
