@@ -154,9 +154,7 @@ final class Dispatch implements BatchSource {
       lastTick = now;
       hedger.findRedundant().ifPresent(this::withdraw);
       hedger.hedgeStragglers();
-      if (!hedger.isLeftWithHungReplica()) {
-        rounds.endSilence();
-      } else if (rounds.nextBesideSilence(now)) {
+      if (hedger.isLeftWithHungReplica() && rounds.nextBesideSilence(now)) {
         routing.follow(scope.await(dispatcher.directory()::refreshLayout));
         routing.clearFailures();
       }
@@ -274,6 +272,11 @@ final class Dispatch implements BatchSource {
       routing.follow(scope.await(dispatcher.directory()::refreshLayout));
       left = launch(left, routing.divide(left));
       Division lastResort = routing.divideAmongAll(left);
+      if (!left.isEmpty() && rounds.waitsForRoom()) {
+        // A task on a hung disk would keep the shuffle files that it reads, and so their room.
+        pauseOrGiveUp(lastResort);
+        continue;
+      }
       left = launch(left, lastResort);
       if (!left.isEmpty()) {
         // Parts that were merged or removed since the snapshot did not move with their tiles.

@@ -22,17 +22,23 @@ final class RetryRounds {
   /** Before a round that costs more than a refusal. */
   static final Duration LONG_PAUSE = Duration.ofSeconds(2);
 
-  /** How long an error is held back, for other queries to make room or a last replica to answer. */
+  /** For a task without room on the disks. The pause doubles, so these wait a minute in all. */
+  static final int CROWDED_ROUNDS = 5;
+
+  /** Room that the query itself holds comes free too, as its other tasks end. */
+  private static final int OVERSIZED_ROUNDS = 1;
+
+  /** How long an error is held back for a last replica that is silent. */
   static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private int chancesLeft = SECOND_CHANCES;
   private int busyRoundsLeft = BUSY_ROUNDS;
-  private OptionalLong crowdedSince = OptionalLong.empty();
+  private int roundsForRoom;
 
   // Of the current round.
   private OptionalLong silentSince = OptionalLong.empty();
   private boolean metBusy;
-  private boolean metCrowded;
+  private int mostRoundsForRoom;
   private SqlException lastError;
 
   void noteBusy() {
@@ -40,13 +46,22 @@ final class RetryRounds {
   }
 
   void noteCrowded(SqlException error) {
-    metCrowded = true;
-    lastError = error;
+    mostRoundsForRoom = CROWDED_ROUNDS;
+    noteError(error);
   }
 
   /** It is thrown if no replica does better. A task's 58000 names the tile that is really lost. */
   void noteError(SqlException error) {
     lastError = error;
+    silentSince = OptionalLong.empty();
+    if (error.state() == SqlState.DISK_FULL) {
+      mostRoundsForRoom = Math.max(mostRoundsForRoom, OVERSIZED_ROUNDS);
+    }
+  }
+
+  /** Whether replicas that lacked room will be asked again. */
+  boolean waitsForRoom() {
+    return roundsForRoom < mostRoundsForRoom;
   }
 
   /** No replica is left. Begins a round and returns the pause before it, or throws. */
@@ -60,10 +75,9 @@ final class RetryRounds {
             "Run it again when the cluster is less busy.",
             null);
       }
-    } else if (metCrowded) {
-      crowdedSince = OptionalLong.of(crowdedSince.orElse(now));
-      throwIfOutOfPatience(now - crowdedSince.getAsLong());
-      pause = LONG_PAUSE;
+    } else if (waitsForRoom()) {
+      pause = backoff();
+      roundsForRoom++;
     } else if (lastError != null) {
       throw lastError;
     } else if (chancesLeft-- == 0) {
@@ -80,34 +94,28 @@ final class RetryRounds {
   boolean nextBesideSilence(long now) {
     silentSince = OptionalLong.of(silentSince.orElse(now));
     long silence = now - silentSince.getAsLong();
-    if (silence < LONG_PAUSE.toNanos()) {
+    if (silence < backoff().toNanos()) {
       return false;
-    } else if (metBusy || metCrowded) {
+    } else if (metBusy || waitsForRoom()) {
       next(now, () -> lastError);
     } else if (lastError == null) {
       begin();
+    } else if (silence > PATIENCE.toNanos()) {
+      throw lastError;
     } else {
-      throwIfOutOfPatience(silence);
       return false;
     }
     return true;
   }
 
-  /** Some replica that answers is at work again. */
-  void endSilence() {
-    silentSince = OptionalLong.empty();
-  }
-
-  private void throwIfOutOfPatience(long waitedNanos) {
-    if (waitedNanos > PATIENCE.toNanos()) {
-      throw lastError;
-    }
+  private Duration backoff() {
+    return LONG_PAUSE.multipliedBy(1L << roundsForRoom);
   }
 
   private void begin() {
-    endSilence();
+    silentSince = OptionalLong.empty();
     metBusy = false;
-    metCrowded = false;
+    mostRoundsForRoom = 0;
     lastError = null;
   }
 }

@@ -61,10 +61,19 @@ class RetryRoundsTest {
   }
 
   @Test
+  void testTaskWaitsOnceForItsOwnQuerysRoom(@TempDir Path directory) {
+    assertThat(
+            rowsAfter(new TaskReply.Failed(SqlState.DISK_FULL, "no room", null), true, directory))
+        .containsExactly(0L);
+  }
+
+  @Test
   void testRoomThatNeverComesIsAnError() {
     RetryRounds rounds = new RetryRounds();
-    rounds.noteCrowded(noRoom);
-    assertThat(rounds.next(0, () -> null)).isEqualTo(RetryRounds.LONG_PAUSE);
+    for (int round = 0; round < RetryRounds.CROWDED_ROUNDS; round++) {
+      rounds.noteCrowded(noRoom);
+      assertThat(rounds.next(0, () -> null)).hasSeconds(2L << round);
+    }
     rounds.noteCrowded(noRoom);
     assertThatThrownBy(() -> rounds.next(TOO_LONG, () -> null)).isSameAs(noRoom);
   }
@@ -74,8 +83,9 @@ class RetryRoundsTest {
     RetryRounds rounds = new RetryRounds();
     assertThat(rounds.nextBesideSilence(0)).isFalse();
     assertThat(rounds.nextBesideSilence(TOO_LONG)).isTrue();
-    rounds.noteError(noRoom);
+    SqlException lost = new SqlException(SqlState.UNAVAILABLE, "lost");
+    rounds.noteError(lost);
     assertThat(rounds.nextBesideSilence(TOO_LONG)).isFalse();
-    assertThatThrownBy(() -> rounds.nextBesideSilence(2 * TOO_LONG)).isSameAs(noRoom);
+    assertThatThrownBy(() -> rounds.nextBesideSilence(2 * TOO_LONG)).isSameAs(lost);
   }
 }
