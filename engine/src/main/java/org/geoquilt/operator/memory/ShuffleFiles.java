@@ -23,7 +23,7 @@ import org.geoquilt.geometry.KeyRanges;
  * it is also dropped when it has lain unused for a while, as when the gateway has died.
  */
 public final class ShuffleFiles implements AutoCloseable {
-  private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
+  public static final Duration IDLE_LIFE = Duration.ofMinutes(5);
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 

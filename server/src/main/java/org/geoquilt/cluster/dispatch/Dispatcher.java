@@ -6,11 +6,9 @@ import java.util.function.Supplier;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.cluster.health.WorkerLoad;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 
@@ -23,7 +21,8 @@ public record Dispatcher(
     ShuffleFiles shuffleFiles,
     SharedPlans sharedPlans,
     HedgeBudget hedges,
-    PlanCosts costs) {
+    PlanCosts costs,
+    ReleaseNotices releases) {
   private record Ended(long query) {}
 
   private static final RpcMethod.Unary<Ended, EmptyMessage> RELEASE =
@@ -44,7 +43,9 @@ public record Dispatcher(
         new ShuffleFiles(),
         new SharedPlans(node, rpc, peers),
         new HedgeBudget(),
-        new PlanCosts());
+        new PlanCosts(),
+        new ReleaseNotices(
+            (worker, query) -> rpc.call(worker, RELEASE, new Ended(query), RELEASE_LIMIT)));
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */
@@ -62,15 +63,6 @@ public record Dispatcher(
   public void release(long query, Set<String> workers) {
     sharedPlans.release(query);
     shuffleFiles.release(query);
-    for (String worker : workers) {
-      Thread.startVirtualThread(
-          () -> {
-            try {
-              rpc.call(worker, RELEASE, new Ended(query), RELEASE_LIMIT);
-            } catch (RpcException | SqlException _) {
-              // What it keeps expires by itself.
-            }
-          });
-    }
+    workers.forEach(worker -> releases.send(worker, query));
   }
 }
