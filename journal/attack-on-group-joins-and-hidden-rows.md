@@ -10,6 +10,7 @@ Someone who wrote neither tested both through SQL, on four workers. The search f
 The joins used 60,000 points, 6,000 small polygons and 36 large, overlapping ones. The queries were drawn at random, with every comparison, five aggregates, and inner, left, semi and anti joins.
 The values included NULLs, ties, NaN, integers of 2^62, decimals of two scales, and the years 1 and 9000. An infinite timestamp is refused when it is loaded, so no infinite dates were joined.
 Each query ran five times, so that indexes could be built. Rows were deleted, inserted and moved after every 15 queries.
+A later count found the group join in only 5 of 84 queries, so most of these comparisons tested the ordinary join.
 
 | check | count | result |
 |---|--:|---|

@@ -238,3 +238,16 @@ seed fixes the data and the random choices, but not the interleaving, so a failu
 The patches in `faults/planted` each put one bug into the engine, to show that a check can find it. Apply one with `git apply faults/planted/NAME.patch`,
 and `faults/short` must fail. `faults/planted/simulation.sh` does the same for the seeded simulation of commits and repairs, and `faults/planted/tests.sh exchanges`
 for the random tests of the [exchanges](exchanges.md#details-as-of-release-03). The journal has [every run](fault-check-runs.md), with what the failed ones found.
+
+## With stricter judges
+
+These ran on 1f1b17e1. A transfer's 40001 now needs an observed change of the locks' keeper, or gateways that are apart. A 72000 needs a version that is old enough, a worker's full disk or a gateway's wrong clock.
+
+| check | history | seed | faults | result |
+|---|---|--:|--:|---|
+| `faults/feed --workers 10 --editors` | a day | 77413 | 28 | It passed. None of 706 transfers got 40001. |
+| `faults/check`, three episodes | 20 s | 1 | | It passed, and the judge noticed every spoiled record. |
+| the independent check, for 420 s | none | 9405 | 24 | All space came back. It **failed** on two 40P01. |
+| the same, with `forget_history()` after the last drop | a day | 9405 | 19 | It **failed** on one 40P01, and on [ten scratch files](bugs/cut-off-worker-keeps-shuffle-files.md). All segments went. |
+
+In the first two 40P01, two attempts of one load had both added rows to a table and then altered it. That is a true cycle of table locks, which that judge does not know. The third was not examined.

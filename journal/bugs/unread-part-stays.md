@@ -8,5 +8,6 @@ The controller ordered nothing either, since it sees only synced layers. Only a 
 **Fix.** Each checkpoint gives up the layers in memory that begin below its floor. They are only a cache of the loads' parts.
 
 **Test.** `LateDiscardTest.testTruncatedPartGoesThoughALayerInMemoryHadIt` failed without the fix.
+It pins the steps of that seed, which itself plays otherwise after each change of the simulation. It catches the planted `truncation-keeps-layers-in-memory`.
 
 **Cost.** None was found.
