@@ -8,7 +8,9 @@
 
 **Fix.** A commit goes on for as long as the head moves. After five lost races it already makes other loads wait for it. After two minutes it fails with 53000, which means "too busy".
 
-**Left.** A load whose keys must be searched again 100 times, though the others wait for it, still gets 40001.
+**The same elsewhere.** An append got 40001 beside `ALTER SEQUENCE ... RESTART`. That now locks the tables whose defaults use the sequence, so it also waits for their writers that draw no number. `LockWaitsTest.testAppendAndRestartOfItsSequenceWaitForEachOther` failed without that.
+
+**Left.** A statement that calls `nextval` by itself, for another table, still conflicts with a restart. A load whose keys must be searched again 100 times, though the others wait for it, still gets 40001.
 
 **Test.** `CatalogCommitterTest`. Without the fix it got 40001.
 

@@ -11,4 +11,8 @@
 
 **Tests.** `SavepointsTest.testWritesAreUndoneHoweverMuchCameBefore` and `testGoingBackNeedsNoCatalog` failed without the fix.
 
-**Cost.** Rows under savepoints reach the gateway's disk twice, and a `ROLLBACK TO` sorts up to 32 MiB again. A savepoint with 500 others open on each side still cannot be returned to.
+**Cost.** Rows under savepoints reach the gateway's disk twice, and a `ROLLBACK TO` sorts up to 32 MiB again.
+
+**Among many savepoints.** Only the first and the last 500 kept their state, so a program's own savepoint was lost among those of JDBC's `autosave`. A driver repeats one name, so 1,000 more are now kept whose names no later one has taken. `SavepointsTest.testSavepointAmongThoseOfADriverIsKept` failed without that.
+
+**Left.** Beyond those, the connection still ends, as `testSavepointAmongThousandsOfOtherNamesIsKept` shows. Each state has a copy of the transaction's edits, so keeping all would take quadratic memory.

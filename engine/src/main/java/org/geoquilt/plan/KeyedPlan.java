@@ -65,7 +65,11 @@ public record KeyedPlan(Plan plan, List<Integer> key) {
     return new KeyedPlan(plan, List.of(PlanBuilder.width(plan) - 1));
   }
 
+  /** A scan that ends with its id stays the same object, by which a recheck of rows knows it. */
   private static Plan withRowId(Scan scan) {
+    if (!scan.columns().isEmpty() && scan.columns().getLast() == Scan.ROW_ID) {
+      return scan;
+    }
     return new Scan(
         scan.table(),
         scan.name(),

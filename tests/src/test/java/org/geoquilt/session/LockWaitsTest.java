@@ -265,6 +265,28 @@ class LockWaitsTest {
     assertThat(state.equals("ok") ? rowsOf("t") : state).isEqualTo(outcome);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "UPDATE t SET n = n_of(id) + 1 WHERE id = 1 # 1|6 2|2",
+        "UPDATE t SET n = 10 * @ WHERE EXISTS (SELECT 1 FROM plain p WHERE p.n = t.n"
+            + " UNION ALL SELECT 1 FROM plain p WHERE p.n = t.n - 4) # 1|20 2|20",
+        "DELETE FROM t WHERE NOT EXISTS (SELECT 1 FROM plain p WHERE p.n = -t.n"
+            + " UNION ALL SELECT 1 FROM plain p WHERE p.n = t.n - 4) AND @ > 0 # 1|5"
+      })
+  void testRecheckFollowsScansThroughSeveralSubqueries(String change, String rows)
+      throws Exception {
+    ann.run(
+        "CREATE OR REPLACE FUNCTION n_of(k int) RETURNS int LANGUAGE sql AS 'SELECT n FROM t WHERE id = k'");
+    ann.run("BEGIN; UPDATE t SET n = 5 WHERE id = 1");
+    String largest = "(SELECT p.n FROM plain p WHERE p.n <= t.n ORDER BY p.n DESC LIMIT 1)";
+    Future<?> waiting = startWaiting(bob, change.replace("@", largest), 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
   /** Such a subquery is computed for the distinct values that the outer rows have. */
   @ParameterizedTest
   @CsvSource(
