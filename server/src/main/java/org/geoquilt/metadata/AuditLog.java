@@ -21,6 +21,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
+import org.geoquilt.storage.disk.Volume;
 
 /**
  * The records of {@code system.audit}. A change stores its records as a <em>batch</em> in the very
@@ -51,10 +52,18 @@ public final class AuditLog {
 
   private final CatalogEntries entries;
   private final AuditWriter writer;
+  private volatile Optional<AuditSpool> spool = Optional.empty();
 
   AuditLog(CatalogEntries entries) {
     this.entries = entries;
     writer = new AuditWriter(entries);
+  }
+
+  /**
+   * Keeps in this directory the records that wait for the catalog, so that they outlive a crash.
+   */
+  public void spoolTo(Volume volume) {
+    spool = Optional.of(new AuditSpool(volume, writer));
   }
 
   /** Returns the step that stores the records, or no step if there are none. */
@@ -135,6 +144,14 @@ public final class AuditLog {
    * record is stored once the catalog answers.
    */
   public boolean record(AuditEvent event, Duration limit) {
+    boolean isStored = tryToStore(event, limit);
+    if (!isStored) {
+      spool.ifPresent(AuditSpool::update);
+    }
+    return isStored;
+  }
+
+  private boolean tryToStore(AuditEvent event, Duration limit) {
     try {
       Uninterruptibles.getUninterruptibly(writer.add(event), limit);
       return true;
@@ -160,6 +177,7 @@ public final class AuditLog {
   /** Stores the records that {@link #record} could not. */
   public void flush() {
     writer.flush();
+    spool.ifPresent(AuditSpool::update);
   }
 
   /** Returns the records, oldest first, with those of every change that ended before this call. */
@@ -312,14 +330,17 @@ public final class AuditLog {
     return CatalogEntries.path(CatalogEntries.NOTES, name);
   }
 
-  private static List<AuditEvent> eventsOf(CatalogProto.AuditPage page) {
+  static List<AuditEvent> eventsOf(CatalogProto.AuditPage page) {
     return page.getEventsList().stream().map(AuditEvent::of).toList();
   }
 
   private static byte[] encode(List<AuditEvent> events) {
-    return CatalogEntries.encode(
-        CatalogProto.AuditPage.newBuilder()
-            .addAllEvents(Lists.transform(events, AuditEvent::message))
-            .build());
+    return CatalogEntries.encode(page(events));
+  }
+
+  static CatalogProto.AuditPage page(List<AuditEvent> events) {
+    return CatalogProto.AuditPage.newBuilder()
+        .addAllEvents(Lists.transform(events, AuditEvent::message))
+        .build();
   }
 }

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
@@ -28,6 +29,9 @@ final class AuditWriter {
       CatalogEntries.path(CatalogEntries.NOTES, "audit-receipt-" + UUID.randomUUID());
 
   private final Map<Object, AuditEvent> unsaved = new LinkedHashMap<>();
+
+  /** The records of the batch that is on its way. */
+  private List<AuditEvent> unconfirmed = List.of();
 
   /** The flush that has been started and has not yet taken the records, or null. */
   private Future<?> nextFlush;
@@ -74,14 +78,24 @@ final class AuditWriter {
   }
 
   private synchronized List<AuditEvent> takeUnsaved() {
-    List<AuditEvent> events = List.copyOf(unsaved.values());
+    unconfirmed = List.copyOf(unsaved.values());
     unsaved.clear();
-    return events;
+    return unconfirmed;
+  }
+
+  private synchronized void confirm() {
+    unconfirmed = List.of();
+  }
+
+  /** Returns the records that the catalog may not have yet. */
+  synchronized List<AuditEvent> pending() {
+    return Stream.concat(unconfirmed.stream(), unsaved.values().stream()).toList();
   }
 
   private void sendBatch() {
     CatalogEntries.retryUntil(() -> batch.isEmpty() || tryToSend());
     batch = List.of();
+    confirm();
   }
 
   private boolean tryToSend() {

@@ -91,6 +91,7 @@ public final class Gateway {
           return true;
         });
     node.repeat("follow the users", USERS_PAUSE, catalog.users()::refresh);
+    catalog.audit().spoolTo(node.volume());
     node.repeatRarely("store audit records", AuditLog.FLUSH_PAUSE, catalog.audit()::flush);
     QueryDriver driver =
         new QueryDriver(

@@ -44,6 +44,7 @@ final class ScramLogin {
     claim.audit(catalog, address, proof.isPresent());
     services.logins().settle(address, name, proof.isPresent());
     writer.proof(proof.orElseThrow(claim::refusal));
+    stay.noteProof();
     return new AccessControl(catalog, claim.user());
   }
 

@@ -35,6 +35,11 @@ public record Accounts(String secret, List<User> users, RoleSettings settings) {
     return new Accounts(Secrets.random(), List.of(), RoleSettings.NONE);
   }
 
+  /** Returns how many of the users may log in. */
+  public long loginCount() {
+    return users.stream().filter(User::mayLogIn).count();
+  }
+
   public Optional<User> find(String name) {
     return users.stream().filter(user -> user.name().equals(name)).findAny();
   }

@@ -1,5 +1,7 @@
 package org.geoquilt.security;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -7,11 +9,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -20,13 +24,21 @@ import java.util.stream.Collectors;
  * long, however it spreads out its bytes. When there is no room, a newcomer is never turned away:
  * the oldest connection from the most crowded origin ends instead, so a flood pushes out only
  * itself. If most of that origin's connections name one user, or none, it is the oldest of those,
- * which spares other users behind the same address.
+ * which spares other users behind the same address. Failing that, all names that have never logged
+ * in from there count as one.
  *
  * <p>Time is counted in ticks, each of which sets off the next. So a pause of this process costs a
  * client one tick at most.
  */
 public final class PreAuthConnections {
   private static final int TICKS = 20;
+
+  private static final int MOST_REMEMBERED = 100_000;
+
+  private record Caller(Object origin, String user) {}
+
+  private final Cache<Caller, Boolean> proved =
+      CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
 
   private final int capacity;
   private final Duration timeout;
@@ -40,6 +52,7 @@ public final class PreAuthConnections {
     private Future<?> nextTick;
     private int ticksLeft = TICKS;
     private volatile String user = "";
+    private volatile boolean isFamiliar;
     private volatile boolean clockStopped;
     private volatile boolean heldUp;
 
@@ -71,6 +84,12 @@ public final class PreAuthConnections {
     /** Says which user the client claims to be. */
     public void identify(String claimed) {
       user = claimed;
+      isFamiliar = proved.getIfPresent(new Caller(origin, user)) != null;
+    }
+
+    /** Says that the client has proved to be that user. */
+    public void noteProof() {
+      proved.put(new Caller(origin, user), true);
     }
 
     /** Does work of our own, which must have its own limit, without counting the time. */
@@ -118,11 +137,17 @@ public final class PreAuthConnections {
   }
 
   private static PendingLogin victimAmong(SequencedSet<PendingLogin> crowd) {
-    return crowd.stream().collect(Collectors.groupingBy(login -> login.user)).values().stream()
+    return oldestOfMajority(crowd, login -> login.user)
+        .or(() -> oldestOfMajority(crowd, login -> login.isFamiliar))
+        .orElseGet(crowd::getFirst);
+  }
+
+  private static Optional<PendingLogin> oldestOfMajority(
+      SequencedSet<PendingLogin> crowd, Function<PendingLogin, Object> trait) {
+    return crowd.stream().collect(Collectors.groupingBy(trait)).values().stream()
         .filter(alike -> 2 * alike.size() > crowd.size())
         .map(List::getFirst)
-        .findAny()
-        .orElse(crowd.getFirst());
+        .findAny();
   }
 
   private synchronized boolean end(PendingLogin login, boolean byForce) {

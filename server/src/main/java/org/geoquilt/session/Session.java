@@ -74,7 +74,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.services = services;
     this.client = client;
     this.access = access;
-    this.memory = new SessionMemory(access.name());
+    this.memory = new SessionMemory(access.name(), services.catalog().users().known().loginCount());
     this.cursors = new Cursors(memory);
     this.temporaryTables = new TemporaryTables(services.sweeper());
     this.settings = new Settings(startup, access);

@@ -50,4 +50,18 @@ class PreAuthConnectionsTest {
 
     assertThat(evicted).containsExactly(1, 2, 3);
   }
+
+  @Test
+  void testFloodOfVariedNamesSparesAUserWhoHasLoggedInFromThere() {
+    PreAuthConnections preAuth = new PreAuthConnections(4, Duration.ofHours(1));
+    try (PreAuthConnections.PendingLogin earlier = preAuth.enter("office", () -> {})) {
+      earlier.identify("ann");
+      earlier.noteProof();
+    }
+    List<Integer> evicted = new ArrayList<>();
+    preAuth.enter("office", () -> evicted.add(0)).identify("ann");
+    IntStream.rangeClosed(1, 6)
+        .forEach(k -> preAuth.enter("office", () -> evicted.add(k)).identify("user" + k));
+    assertThat(evicted).containsExactly(1, 2, 3);
+  }
 }

@@ -76,4 +76,32 @@ class CutOffTest {
   private static String loginFailure(String url) {
     return assertThrows(SQLException.class, () -> DriverManager.getConnection(url)).getSQLState();
   }
+
+  @Test
+  void testLoginAtACutOffGatewayIsRecordedThoughTheGatewayStops() throws Exception {
+    try (TestCluster cluster = new TestCluster(1);
+        TcpProxy proxy = new TcpProxy(HostAndPort.fromString(cluster.ensemble().server(1)));
+        SqlClient auditor = new SqlClient(cluster.connect())) {
+      auditor.run("CREATE USER visitor PASSWORD 'x'");
+      try (Node gateway = behind(proxy, cluster, "gateway-1")) {
+        int port = FreePorts.take(1);
+        Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
+        proxy.cut();
+        DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + port + "/geoquilt", "visitor", "x")
+            .close();
+      }
+      proxy.heal();
+      try (Node gateway = behind(proxy, cluster, "gateway-1")) {
+        int port = FreePorts.take(1);
+        Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
+        try (SqlClient there =
+            new SqlClient(DriverManager.getConnection(TestCluster.urlOf(port)))) {
+          assertThat(
+                  there.run("SELECT action, times FROM system.audit WHERE user_name = 'visitor'"))
+              .containsExactly("LOGIN|1");
+        }
+      }
+    }
+  }
 }

@@ -33,8 +33,11 @@ public final class SessionMemory implements AutoCloseable {
 
   private static final long BYTES_WITH_RESERVE = Runtime.getRuntime().maxMemory() / 4 * 3;
 
-  /** A user may keep so many whatever the others do. For all connections, that is an eighth. */
-  private static final long LEAST_BYTES = Runtime.getRuntime().maxMemory() / 16_384;
+  /** The users who can log in have equal shares of so many more, whatever the others do. */
+  private static final long GUARANTEED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** No more users than connections can be present at once. */
+  private static final int MOST_USERS = 2048;
 
   /** Besides its text: the objects of a token, and those of anything else that is kept. */
   private static final long TOKEN_BYTES = 80;
@@ -54,11 +57,26 @@ public final class SessionMemory implements AutoCloseable {
   private final BooleanSupplier heapHasRoom;
   private final IdentityHashMap<Object, Long> kept = new IdentityHashMap<>();
 
-  public SessionMemory(String user) {
-    this(user, HeapGuard::hasAmpleRoom);
+  /** The bytes that this user may keep in any case. */
+  private final long guaranteed;
+
+  /** Takes the number of users who can log in. */
+  public SessionMemory(String user, long users) {
+    this(user, users, HeapGuard::hasAmpleRoom);
   }
 
+  @VisibleForTesting
+  public SessionMemory(String user) {
+    this(user, MOST_USERS);
+  }
+
+  @VisibleForTesting
   SessionMemory(String user, BooleanSupplier heapHasRoom) {
+    this(user, MOST_USERS, heapHasRoom);
+  }
+
+  private SessionMemory(String user, long users, BooleanSupplier heapHasRoom) {
+    guaranteed = Math.min(ASSURED_BYTES, GUARANTEED_BYTES / Math.clamp(users, 1, MOST_USERS));
     this.user = user;
     this.heapHasRoom = heapHasRoom;
   }
@@ -102,7 +120,7 @@ public final class SessionMemory implements AutoCloseable {
 
   private void count(Object thing, long counted) {
     long used = USED.addAndGet(user, counted);
-    if (counted > 0 && used > LEAST_BYTES && (used > limit(used) || crowdsOthersOut(used))) {
+    if (counted > 0 && used > guaranteed && (used > limit(used) || crowdsOthersOut(used))) {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
@@ -125,9 +143,9 @@ public final class SessionMemory implements AutoCloseable {
   }
 
   /** Of a user who has so many bytes now. */
-  private static long limit(long used) {
+  private long limit(long used) {
     long others = USED.sum() - used;
-    long assured = Math.clamp(BYTES_WITH_RESERVE - others, LEAST_BYTES, ASSURED_BYTES);
+    long assured = Math.clamp(BYTES_WITH_RESERVE - others, guaranteed, ASSURED_BYTES);
     return Math.clamp(BYTES_OF_ALL - others, assured, BYTES_OF_A_USER);
   }
 

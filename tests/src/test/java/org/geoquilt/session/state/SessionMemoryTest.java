@@ -247,4 +247,21 @@ class SessionMemoryTest {
       second.keep(this, percent);
     }
   }
+
+  @Test
+  void testUsersWhoWorkTogetherLeaveAnotherItsShare() throws SQLException {
+    List<SessionMemory> gang =
+        IntStream.range(0, 20).mapToObj(n -> new SessionMemory("gang" + n, () -> true)).toList();
+    long step = Runtime.getRuntime().maxMemory() / 100_000;
+    try {
+      for (SessionMemory user : gang) {
+        assertThatThrownBy(() -> IntStream.range(0, 100_000).forEach(_ -> user.keep(this, step)))
+            .hasMessageContaining("out of memory");
+      }
+      client.run("DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 3000000)");
+      assertThat(client.run("FETCH c").getFirst()).hasSize(3_000_000);
+    } finally {
+      gang.forEach(SessionMemory::close);
+    }
+  }
 }
