@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.storage.disk.DiskChecker;
 import static java.util.function.Predicate.not;
 
 import com.google.common.base.Throwables;
@@ -112,6 +113,12 @@ public final class Node implements AutoCloseable {
    */
   public void leaveRoomForCatalog() {
     volume.disk().spare(Math.min(512 << 20, volume.path().toFile().getTotalSpace() / 8));
+  }
+
+  /** For a gateway: its statements fail, and free their locks, if its disk hangs. */
+  public void giveUpHungDisk() {
+    volume.disk().giveUpWhenHung();
+    own(new DiskChecker(volume, _ -> {})).start();
   }
 
   /** Why the node is unfit for service although it runs, if it is. */

@@ -1,5 +1,11 @@
 package org.geoquilt.storage.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import java.sql.SQLException;
+import org.geoquilt.session.SqlClient;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -42,6 +48,27 @@ class StalledSpillTest {
           .isInstanceOf(CancellationException.class);
       files.heal();
       first.join();
+    }
+  }
+
+
+  @Test
+  @Tag("slow")
+  void testLoadFailsAtAGatewayWhoseDiskHangs() throws SQLException {
+    String load = "BEGIN; SAVEPOINT s; INSERT INTO notes SELECT repeat(md5(i::text), 100) FROM generate_series(1, 30000) i; COMMIT";
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient sql = new SqlClient(cluster.connect())) {
+      sql.run("CREATE TABLE notes (note text)");
+      cluster.gateway(1).giveUpHungDisk();
+ FaultyDisk disk = cluster.disk("coordinator-1");
+      disk.hangWrites();
+      // Without this, a load that waits for the disk would hang the test.
+      CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(disk::heal);
+
+      assertThatThrownBy(() -> sql.run(load)).hasFieldOrPropertyWithValue("SQLState", "58000");
+      disk.heal();
+      TestCluster.await(() -> catchThrowable(() -> sql.run("ROLLBACK; " + load)) == null);
+      assertThat(sql.run("SELECT count(*) FROM notes")).containsExactly("30000");
     }
   }
 }
