@@ -1,5 +1,9 @@
 package org.geoquilt.cli;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,10 +36,10 @@ final class RestartCommand implements Callable<Integer> {
       description = "How long to wait for the cluster to settle, each time.")
   long timeout = Settling.USUAL_SECONDS;
 
-  @Option(names = "--memory", description = "Each worker's heap, as for `up`.")
+  @Option(names = "--memory", description = "Each worker's heap; by default it stays.")
   MemorySize memory;
 
-  @Option(names = "--threads", description = "Each worker's processors, as for `up`.")
+  @Option(names = "--threads", description = "Each worker's processors; by default they stay.")
   Integer threads;
 
   @Override
@@ -53,13 +57,22 @@ final class RestartCommand implements Callable<Integer> {
     settling.await(Duration.ofSeconds(timeout));
     for (String node : shape.nodes().reversed().stream().filter(running::containsKey).toList()) {
       System.out.println("Restarting " + node);
-      cluster.processes().stop(List.of(running.get(node)), NodeCommand.LONGEST_USUAL_STOP);
+      ProcessHandle old = running.get(node);
+      MemorySize heap = memory != null ? memory : option(old, "-Xmx(\\d+)m").map(MemorySize::new).orElse(null);
+      Integer processors = threads != null ? threads : option(old, "-XX:ActiveProcessorCount=(\\d+)").orElse(null);
+      cluster.processes().stop(List.of(old), NodeCommand.LONGEST_USUAL_STOP);
       cluster.up(
           new LocalCluster.Request(
-              null, null, null, null, null, node, false, memory, threads, false));
+              null, null, null, null, null, node, false, heap, processors, false));
       settling.await(Duration.ofSeconds(timeout));
     }
     System.out.println("Restarted " + running.size() + " nodes.");
     return 0;
+  }
+
+
+  /** Returns the number in one of the options that a node's JVM was given. */
+  private static Optional<Integer> option(ProcessHandle node, String form) {
+    return node.info().arguments().stream().flatMap(Stream::of).map(Pattern.compile(form)::matcher).filter(Matcher::matches).map(found -> Integer.valueOf(found.group(1))).findFirst();
   }
 }
