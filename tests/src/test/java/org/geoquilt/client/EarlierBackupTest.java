@@ -1,5 +1,7 @@
 package org.geoquilt.client;
 
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -187,6 +189,25 @@ class EarlierBackupTest extends RestoreFixture {
     restore();
     assertThat(sql.run("SELECT name FROM system.definitions WHERE kind = 'table'"))
         .containsExactlyInAnyOrder("t", "incoming_202405010000");
+  }
+
+  @Test
+  void testNameMayLookLikeOneWithASchema() throws Exception {
+    String name = "\"a\".\"b\"";
+    table(name, "CREATE TABLE " + Quoting.name(name) + " (n integer)", "1\n");
+    restore();
+
+    assertThat(sql.run("TABLE " + Quoting.name(name))).containsExactly("1");
+  }
+
+  @Test
+  @KnownBug(name = "earlier-view-reads-a-later-catalog", failsWith = "mine")
+  void testViewKeepsItsTableThatIsNamedLikeALaterCatalog() throws Exception {
+    table("pg_indexes", "CREATE TABLE pg_indexes (tablename text)", "mine\n");
+    define("view", "v", "CREATE VIEW \"v\" (\"tablename\") AS SELECT tablename FROM pg_indexes");
+    restore();
+
+    assertThat(sql.run("TABLE v")).containsExactly("mine");
   }
 
   private void define(String kind, String name, String text) {

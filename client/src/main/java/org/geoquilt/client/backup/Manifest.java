@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import org.geoquilt.data.format.ListedName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -266,10 +267,21 @@ public record Manifest(
       } else if (!file.path("sha256").asText().equals(digest(file.path("backup")))) {
         throw damaged(path);
       }
+      if (format < 3) {
+        quoteNames(file.path("backup"));
+      }
       return of(file.get("backup"));
     } catch (JacksonException e) {
       throw damaged(path);
     }
+  }
+
+  /** Formats 1 and 2 know no schemas, so a name that looks qualified is one in public. */
+  private static void quoteNames(JsonNode backup) {
+    Map.of("definitions", "name", "tables", "table")
+        .forEach((list, key) -> Streams.stream(backup.path(list))
+            .filter(each -> !SavedRoles.KINDS.contains(text(each, "kind")))
+            .forEach(each -> ((ObjectNode) each).put(key, new ListedName(null, text(each, key)).text())));
   }
 
   static IOException damaged(Path file) {
