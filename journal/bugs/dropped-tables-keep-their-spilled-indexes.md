@@ -11,3 +11,5 @@
 **Test.** `DerivedDataCacheTest.theIndexesOfAClosedSegmentGiveTheirRoomBack`.
 
 **Cost.** None but that sweep.
+
+**Later.** History keeps a dropped table's segments open, so their indexes stayed for a day. A worker now empties those that have been idle for a minute. The case with `--keep-history` had left 17 MiB, and leaves none. `testIdleSpilledIndexGoesOnlyIfItsSegmentIsUnwanted` covers the cache's part.

@@ -1,5 +1,10 @@
 package org.geoquilt.node;
 
+import org.geoquilt.storage.Segment;
+import org.geoquilt.catalog.Snapshot;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.geoquilt.cluster.controller.Controller;
@@ -63,6 +68,7 @@ public final class Worker {
     node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
     node.repeatRarely("maintain the store", MAINTENANCE_PAUSE, store::maintain);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
+    node.repeatRarely("drop the indexes of dropped tables", SWEEP_PAUSE, () -> memory.cache().evictSpilled(() -> onlyInHistory(store, node.catalog().latest())));
     WorkerWarmUp warmUp =
         node.own(
             new WorkerWarmUp(
@@ -95,6 +101,14 @@ public final class Worker {
             "sick",
             "1 while its disk hangs or cannot be written.",
             () -> node.sickness().isPresent() ? 1 : 0);
+  }
+
+  /** Chooses the segments of dropped tables, unless an append has handed them on. */
+  private static Predicate<Segment> onlyInHistory(SegmentStore store, Snapshot latest) {
+    Set<Long> parts = new HashSet<>();
+    latest.history().retiredTables().forEach(table -> store.layers().partsOf(table.log().storage()).forEach(part -> parts.add(part.id())));
+    latest.tables().forEach(table -> store.layers().partsOf(table.log().storage()).forEach(part -> parts.remove(part.id())));
+    return segment -> parts.contains(segment.part());
   }
 
   private static void measure(Metrics metrics, SegmentStore store, TaskService tasks) {

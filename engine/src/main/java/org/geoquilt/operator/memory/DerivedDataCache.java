@@ -1,5 +1,7 @@
 package org.geoquilt.operator.memory;
 
+import java.util.Objects;
+import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
@@ -198,6 +200,14 @@ public final class DerivedDataCache {
         });
     values.asMap().keySet().removeIf(key -> gone.contains(key.segment));
     recount();
+  }
+
+  /** Empties the idle indexes that take disk for unwanted segments. Only then are those asked for. */
+  public void evictSpilled(Supplier<Predicate<Segment>> unwanted) {
+    long now = System.nanoTime();
+    List<Index> idle = indexes.stream().filter(index -> now - index.lastUsed >= idleNanos && index.diskBytes() > 0).toList();
+    Predicate<Segment> isUnwanted = idle.isEmpty() ? _ -> false : unwanted.get();
+    idle.stream().filter(index -> index.segments.stream().map(Reference::get).filter(Objects::nonNull).anyMatch(isUnwanted)).forEach(this::evict);
   }
 
   /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */

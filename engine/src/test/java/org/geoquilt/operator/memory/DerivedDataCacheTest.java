@@ -144,4 +144,17 @@ class DerivedDataCacheTest {
     cache.sweep();
     assertThat(index.onDisk).hasValue(0);
   }
+
+
+  @Test
+  void testIdleSpilledIndexGoesOnlyIfItsSegmentIsUnwanted() {
+    DerivedDataCache cache = new DerivedDataCache(0, DISK, Duration.ZERO);
+    Blocks index = index(cache, 1);
+    assertThat(index.add(cache, LARGE)).isEqualTo(Tier.DISK);
+
+    cache.evictSpilled(() -> _ -> false);
+    assertThat(index.onDisk).hasValue(LARGE);
+    cache.evictSpilled(() -> segment::equals);
+    assertThat(index.onDisk).hasValue(0);
+  }
 }
