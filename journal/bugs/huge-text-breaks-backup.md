@@ -14,3 +14,5 @@ With a worker's heap of 1 GiB, a text of 140 MiB from release 0.3 was then backe
 **Test.** `RowSizeLimitTest`. Without the fix the long rows were accepted. `HugeRowTest` covers the smallest worker, and was not run without the fix.
 
 **Cost.** Rows between a sixteenth and a quarter of the heap are now refused. Each written text and shape is asked for its length.
+
+**Still open for release 0.3's rows.** A huge value now goes straight into its message, and a batch of over a fifth of the heap is not cut. But the text, its batch and the reply are still three copies, and `faults/cases/huge-row-of-0.3-stops-a-backup` still fails with 230 MiB in 1 GiB. The error asks for a larger heap.

@@ -20,15 +20,15 @@ final class ByteSink {
   private static final int MAX_BYTES = 1 << 30;
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 
-  /** A text of so many characters is not copied into the buffer. */
-  private static final int HUGE_TEXT = 1 << 22;
+  /** A value of so many bytes or characters is not copied into the buffer. */
+ private static final int HUGE_VALUE = 1 << 22;
 
   private static final int PIECE_CHARACTERS = 1 << 16;
 
-  /** A text that belongs before this position of the buffer. */
-  private record HugeText(int position, String text) {}
+  /** A value that belongs before this position of the buffer. */
+ private record HugeValue(int position, Consumer<ByteBuffer> writer) {}
 
-  private final List<HugeText> hugeTexts = new ArrayList<>(0);
+  private final List<HugeValue> hugeValues = new ArrayList<>(0);
   private long hugeBytes;
   private final Object2IntOpenHashMap<String> names = new Object2IntOpenHashMap<>();
   private final IdentityHashMap<Geometry, Integer> geometries = new IdentityHashMap<>();
@@ -78,18 +78,18 @@ final class ByteSink {
 
   void writeBytes(byte[] bytes) {
     writeUnsigned(bytes.length);
-    reserve(bytes.length).put(bytes);
+    if (bytes.length < HUGE_VALUE) { reserve(bytes.length).put(bytes); } else { hugeBytes += bytes.length; hugeValues.add(new HugeValue(buffer.position(), message -> message.put(bytes))); }
   }
 
   void writeText(String text) {
-    if (text.length() < HUGE_TEXT) {
+    if (text.length() < HUGE_VALUE) {
       writeBytes(text.getBytes(UTF_8));
       return;
     }
     long before = hugeBytes;
     encodeInPieces(text, piece -> hugeBytes += piece.length);
     writeUnsigned(hugeBytes - before);
-    hugeTexts.add(new HugeText(buffer.position(), text));
+    hugeValues.add(new HugeValue(buffer.position(), message -> encodeInPieces(text, message::put)));
   }
 
   private static void encodeInPieces(String text, Consumer<byte[]> out) {
@@ -125,10 +125,10 @@ final class ByteSink {
     HeapGuard.require(hugeBytes);
     ByteBuffer message = ByteBuffer.allocate((int) (buffer.position() + hugeBytes));
     int copied = 0;
-    for (HugeText huge : hugeTexts) {
+    for (HugeValue huge : hugeValues) {
       message.put(buffer.array(), copied, huge.position - copied);
       copied = huge.position;
-      encodeInPieces(huge.text, message::put);
+      huge.writer.accept(message);
     }
     return message.put(buffer.array(), copied, buffer.position() - copied).array();
   }

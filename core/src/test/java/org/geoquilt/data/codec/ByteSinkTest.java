@@ -22,8 +22,9 @@ class ByteSinkTest {
   void testHugeTextGoesStraightIntoTheMessage() {
     String text = "a\u00e9\u20ac\ud83d\udc26\ud83d".repeat(1 << 20);
     ByteSink sink = new ByteSink();
-    List<String> written = List.of("first", text, text, "last");
-    written.forEach(sink::writeText);
+    List<String> written = List.of(text, "short", text, text, "last");
+    sink.writeBytes(text.getBytes(UTF_8));
+ written.stream().skip(1).forEach(sink::writeText);
 
     assertThat(sink.reserve(0).capacity()).isLessThan(1000);
     ByteSource source = new ByteSource(sink.toBytes());
