@@ -45,7 +45,7 @@ A copy that joins while its original is stopped is that worker with an old disk.
 ## Not covered
 
 - A copy of whole machines at the same addresses, in a network from which it reaches the original's workers.
-- A catalog in a ZooKeeper that the operator runs.
+- A gateway that starts alone on [a copy of a ZooKeeper that the operator runs](bugs/copy-of-an-external-zookeeper.md).
 - A false `--move` of a minority of the coordinators, in place of stopped ones. That is an old disk, and is treated as one. A majority [is refused](bugs/false-move-harms-the-original.md). If all have moved, [the members' addresses are forgotten](third-attack.md).
 
 **Cost.** One call at each start of a coordinator, and one small read with each look at the lineage. Neither was measured.

@@ -27,7 +27,7 @@ A salvage matches columns one by one, by type and id. Before, it demanded equal 
 
 ## What is not covered
 
-Nothing tells two columns apart if release 0.3 added both. Nor is a file of 0.3 checked once its table has been appended to another that has added the same column by itself.
+Nothing tells two columns apart if release 0.3 added both. After that release's next merge, the files and the table are the same as if a client had loaded those values into the later column, so no fix is possible. Nor is a file of 0.3 checked once its table has been appended to another that has added the same column by itself.
 
 ## Tests
 

@@ -12,3 +12,5 @@ The appended rows showed commit versions as their year, or failed with XX000 for
 **Test.** `DefinitionConflictsTest.testOlderDefinitionDoesNotEraseTheAddedColumnOfAppendedRows`. Without the fix, a comment, a rename and an added column all committed over the append.
 
 **Cost.** Such a block now fails with 40001. Appends of tables without added columns conflict with no definition, as before.
+
+**What release 0.3 has erased** is in neither the files nor the table. Reading that column gave XX000. It now gives 55000, with the cause and two ways out. `LostColumnTest.testVersionsAreNotReadAsAMissingColumn` failed without that; the ways out were not tried on such a table.

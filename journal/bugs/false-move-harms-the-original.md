@@ -12,3 +12,5 @@ A crash during `--clone`, between the edit and the record of the location, clone
 **Test.** `CopiedClusterTest.testFalseMoveOfAMajorityCannotCallTheOriginalsWorker` and `testCloneThatCrashedBeforeItRecordedItsLocationIsNotClonedAgain`. Both failed without the fix.
 
 **Cost.** Two of three coordinators must move one after the other. A copy of a ZooKeeper that the operator runs is still not noticed, since no directory of Geoquilt's holds that catalog.
+
+**Later.** Two of three can move at once if the third is given another port, since then all have moved. The refusal and the manual now say so, and `testTwoCoordinatorsMoveWhenTheThirdGetsAnotherPort` shows it; no other change was needed. [An external ZooKeeper has its own guard](copy-of-an-external-zookeeper.md).

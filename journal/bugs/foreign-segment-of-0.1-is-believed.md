@@ -10,3 +10,5 @@ One peer is not enough, since that may be the one with the foreign file. Compari
 **Test.** `UpgradeTest.testForeignSegmentOfALateWorkerIsNotServedOnceThePeersHaveMerged` failed without the fix.
 
 **Cost.** A late worker copies such rows even if its own were right. A file is still believed if fewer than two other replicas run and none has the part, since nothing can tell it from the cluster's own.
+
+**Why the rest has no fix.** Two clusters whose part has the same ids, types, count and extent have the same catalog entry for it. A lone worker can only serve both files or neither, and refusing would lose every last replica. `testForeignSegmentOfALoneWorkerIsNotServed` is expected to fail.

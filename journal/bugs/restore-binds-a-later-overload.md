@@ -11,3 +11,5 @@
 **Test.** `ClosedRestoreTest.testLaterOverloadsStayUnused`. It was written after the fix, and was not run without it.
 
 **Cost.** None that is known.
+
+**Later.** A backup now adds those casts, by the functions that the rule is bound to. Without that, `RestoredBindingsTest.testRulesOfRelease03KeepTheirOverloadInALaterBackup` found the table closed. A backup that 0.3 itself wrote does not say which overload was meant, so there the table stays closed.

@@ -1,14 +1,14 @@
 package org.geoquilt.cli;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.cli.local.ClusterOption;
 import org.geoquilt.cli.local.ClusterTopology;
@@ -58,8 +58,10 @@ final class RestartCommand implements Callable<Integer> {
     for (String node : shape.nodes().reversed().stream().filter(running::containsKey).toList()) {
       System.out.println("Restarting " + node);
       ProcessHandle old = running.get(node);
-      MemorySize heap = memory != null ? memory : option(old, "-Xmx(\\d+)m").map(MemorySize::new).orElse(null);
-      Integer processors = threads != null ? threads : option(old, "-XX:ActiveProcessorCount=(\\d+)").orElse(null);
+      MemorySize heap =
+          memory != null ? memory : option(old, "-Xmx(\\d+)m").map(MemorySize::new).orElse(null);
+      Integer processors =
+          threads != null ? threads : option(old, "-XX:ActiveProcessorCount=(\\d+)").orElse(null);
       cluster.processes().stop(List.of(old), NodeCommand.LONGEST_USUAL_STOP);
       cluster.up(
           new LocalCluster.Request(
@@ -70,9 +72,13 @@ final class RestartCommand implements Callable<Integer> {
     return 0;
   }
 
-
   /** Returns the number in one of the options that a node's JVM was given. */
   private static Optional<Integer> option(ProcessHandle node, String form) {
-    return node.info().arguments().stream().flatMap(Stream::of).map(Pattern.compile(form)::matcher).filter(Matcher::matches).map(found -> Integer.valueOf(found.group(1))).findFirst();
+    return node.info().arguments().stream()
+        .flatMap(Stream::of)
+        .map(Pattern.compile(form)::matcher)
+        .filter(Matcher::matches)
+        .map(found -> Integer.valueOf(found.group(1)))
+        .findFirst();
   }
 }

@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.storage.disk.DiskChecker;
 import static java.util.function.Predicate.not;
 
 import com.google.common.base.Throwables;
@@ -35,6 +34,7 @@ import org.geoquilt.rpc.PlainHttpServer;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.runtime.FailStop;
+import org.geoquilt.storage.disk.DiskChecker;
 import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.LocalFile;
 import org.geoquilt.storage.disk.Volume;

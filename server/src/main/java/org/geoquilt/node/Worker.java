@@ -1,12 +1,11 @@
 package org.geoquilt.node;
 
-import org.geoquilt.storage.Segment;
-import org.geoquilt.catalog.Snapshot;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
@@ -21,6 +20,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.disk.DiskChecker;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.geoquilt.storage.store.SegmentStore;
@@ -68,7 +68,10 @@ public final class Worker {
     node.repeatRarely("watch for new rows", GROWTH_PAUSE, tasks::noteStoredBytes);
     node.repeatRarely("maintain the store", MAINTENANCE_PAUSE, store::maintain);
     node.repeatRarely("sweep indexes", SWEEP_PAUSE, memory.cache()::sweep);
-    node.repeatRarely("drop the indexes of dropped tables", SWEEP_PAUSE, () -> memory.cache().evictSpilled(() -> onlyInHistory(store, node.catalog().latest())));
+    node.repeatRarely(
+        "drop the indexes of dropped tables",
+        SWEEP_PAUSE,
+        () -> memory.cache().evictSpilled(() -> onlyInHistory(store, node.catalog().latest())));
     WorkerWarmUp warmUp =
         node.own(
             new WorkerWarmUp(
@@ -106,8 +109,23 @@ public final class Worker {
   /** Chooses the segments of dropped tables, unless an append has handed them on. */
   private static Predicate<Segment> onlyInHistory(SegmentStore store, Snapshot latest) {
     Set<Long> parts = new HashSet<>();
-    latest.history().retiredTables().forEach(table -> store.layers().partsOf(table.log().storage()).forEach(part -> parts.add(part.id())));
-    latest.tables().forEach(table -> store.layers().partsOf(table.log().storage()).forEach(part -> parts.remove(part.id())));
+    latest
+        .history()
+        .retiredTables()
+        .forEach(
+            table ->
+                store
+                    .layers()
+                    .partsOf(table.log().storage())
+                    .forEach(part -> parts.add(part.id())));
+    latest
+        .tables()
+        .forEach(
+            table ->
+                store
+                    .layers()
+                    .partsOf(table.log().storage())
+                    .forEach(part -> parts.remove(part.id())));
     return segment -> parts.contains(segment.part());
   }
 

@@ -1,7 +1,5 @@
 package org.geoquilt.client;
 
-import org.geoquilt.data.format.Quoting;
-import org.geoquilt.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import org.geoquilt.KnownBug;
+import org.geoquilt.data.format.Quoting;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

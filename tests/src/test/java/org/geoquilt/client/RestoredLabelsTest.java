@@ -139,4 +139,21 @@ class RestoredLabelsTest extends RestoreFixture {
 
     assertThatCode(() -> load("lost")).doesNotThrowAnyException();
   }
+
+  @Test
+  @KnownBug(name = "restore-keeps-later-labels", failsWith = "behind|2")
+  void testKnownProducerCatchesUpWithTheBackup() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:behind:1");
+    load("producer:behind:2");
+    trip.backUp(backup);
+    sql.run("CALL system.forget_producer('behind')");
+    load("producer:behind:1");
+    sql.run("DROP TABLE fixes; CREATE TABLE unrelated AS SELECT 1 AS n");
+    trip.restore(backup);
+    List<String> positions = sql.run("SELECT name, number FROM system.producers");
+    sql.run("CALL system.forget_producer('behind')");
+
+    assertThat(positions).contains("behind|2");
+  }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.SavedLabel;
@@ -337,6 +338,20 @@ class UpgradeTest {
       assertThat(administrator.run("SELECT * FROM notes"))
           .hasSize(3)
           .noneMatch(row -> row.contains("drie"));
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @KnownBug(name = "foreign-segment-of-0.1-is-believed", failsWith = "drie")
+  void testForeignSegmentOfALoneWorkerIsNotServed() throws Exception {
+    unpackWithAForeignSegment();
+    cluster = new TestCluster(directory, 1, 0);
+    cluster.start("worker-4");
+
+    try (SqlClient administrator = administrator()) {
+      TestCluster.await(() -> administrator.sees("SELECT count(n) FROM notes", "3"));
+      assertThat(administrator.run("SELECT * FROM notes")).noneMatch(row -> row.contains("drie"));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.data.format.ListedName;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -26,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.TextResults;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 
 /**
@@ -279,9 +279,14 @@ public record Manifest(
   /** Formats 1 and 2 know no schemas, so a name that looks qualified is one in public. */
   private static void quoteNames(JsonNode backup) {
     Map.of("definitions", "name", "tables", "table")
-        .forEach((list, key) -> Streams.stream(backup.path(list))
-            .filter(each -> !SavedRoles.KINDS.contains(text(each, "kind")))
-            .forEach(each -> ((ObjectNode) each).put(key, new ListedName(null, text(each, key)).text())));
+        .forEach(
+            (list, key) ->
+                Streams.stream(backup.path(list))
+                    .filter(each -> !SavedRoles.KINDS.contains(text(each, "kind")))
+                    .forEach(
+                        each ->
+                            ((ObjectNode) each)
+                                .put(key, new ListedName(null, text(each, key)).text())));
   }
 
   static IOException damaged(Path file) {

@@ -21,12 +21,12 @@ final class ByteSink {
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 
   /** A value of so many bytes or characters is not copied into the buffer. */
- private static final int HUGE_VALUE = 1 << 22;
+  private static final int HUGE_VALUE = 1 << 22;
 
   private static final int PIECE_CHARACTERS = 1 << 16;
 
   /** A value that belongs before this position of the buffer. */
- private record HugeValue(int position, Consumer<ByteBuffer> writer) {}
+  private record HugeValue(int position, Consumer<ByteBuffer> writer) {}
 
   private final List<HugeValue> hugeValues = new ArrayList<>(0);
   private long hugeBytes;
@@ -78,7 +78,12 @@ final class ByteSink {
 
   void writeBytes(byte[] bytes) {
     writeUnsigned(bytes.length);
-    if (bytes.length < HUGE_VALUE) { reserve(bytes.length).put(bytes); } else { hugeBytes += bytes.length; hugeValues.add(new HugeValue(buffer.position(), message -> message.put(bytes))); }
+    if (bytes.length < HUGE_VALUE) {
+      reserve(bytes.length).put(bytes);
+    } else {
+      hugeBytes += bytes.length;
+      hugeValues.add(new HugeValue(buffer.position(), message -> message.put(bytes)));
+    }
   }
 
   void writeText(String text) {

@@ -24,7 +24,7 @@ class ByteSinkTest {
     ByteSink sink = new ByteSink();
     List<String> written = List.of(text, "short", text, text, "last");
     sink.writeBytes(text.getBytes(UTF_8));
- written.stream().skip(1).forEach(sink::writeText);
+    written.stream().skip(1).forEach(sink::writeText);
 
     assertThat(sink.reserve(0).capacity()).isLessThan(1000);
     ByteSource source = new ByteSource(sink.toBytes());

@@ -1,7 +1,5 @@
 package org.geoquilt.operator.memory;
 
-import java.util.Objects;
-import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
@@ -16,10 +14,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.geoquilt.storage.Segment;
@@ -202,12 +202,24 @@ public final class DerivedDataCache {
     recount();
   }
 
-  /** Empties the idle indexes that take disk for unwanted segments. Only then are those asked for. */
+  /**
+   * Empties the idle indexes that take disk for unwanted segments. Only then are those asked for.
+   */
   public void evictSpilled(Supplier<Predicate<Segment>> unwanted) {
     long now = System.nanoTime();
-    List<Index> idle = indexes.stream().filter(index -> now - index.lastUsed >= idleNanos && index.diskBytes() > 0).toList();
+    List<Index> idle =
+        indexes.stream()
+            .filter(index -> now - index.lastUsed >= idleNanos && index.diskBytes() > 0)
+            .toList();
     Predicate<Segment> isUnwanted = idle.isEmpty() ? _ -> false : unwanted.get();
-    idle.stream().filter(index -> index.segments.stream().map(Reference::get).filter(Objects::nonNull).anyMatch(isUnwanted)).forEach(this::evict);
+    idle.stream()
+        .filter(
+            index ->
+                index.segments.stream()
+                    .map(Reference::get)
+                    .filter(Objects::nonNull)
+                    .anyMatch(isUnwanted))
+        .forEach(this::evict);
   }
 
   /** Where a block of this size belongs now. Idle indexes are evicted to make room for it. */

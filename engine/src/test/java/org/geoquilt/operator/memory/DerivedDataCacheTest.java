@@ -145,7 +145,6 @@ class DerivedDataCacheTest {
     assertThat(index.onDisk).hasValue(0);
   }
 
-
   @Test
   void testIdleSpilledIndexGoesOnlyIfItsSegmentIsUnwanted() {
     DerivedDataCache cache = new DerivedDataCache(0, DISK, Duration.ZERO);

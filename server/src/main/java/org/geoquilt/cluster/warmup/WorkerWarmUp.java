@@ -246,7 +246,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   }
 
   /** Takes tables back to the versions that were copied. Later rows come only at the cutover. */
-  private static Snapshot asCopied(Snapshot latest, List<Replicas.Copy> copies) {
+  static Snapshot asCopied(Snapshot latest, List<Replicas.Copy> copies) {
     Map<Long, ChangeLog> logs = new HashMap<>();
     copies.forEach(copy -> logs.putIfAbsent(copy.log().storage(), copy.log()));
     Snapshot copied = latest;

@@ -57,8 +57,8 @@ public final class GatewayCommand extends NodeCommand {
   @Override
   void start(Node node) {
     offerToOomKiller();
- node.giveUpHungDisk();
- if (supervised) {
+    node.giveUpHungDisk();
+    if (supervised) {
       Thread.ofPlatform().daemon().name("parent").start(GatewayCommand::dieWithParent);
     }
     if (supervised && !outsideEnsemble) {

@@ -12,10 +12,15 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.storage.AddedColumn;
+import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.format.RandomRows;
+import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +61,27 @@ class IndexPrebuilderTest {
       assertThat(checkpoints(prebuilder, map)).isGreaterThan(checkpoints(prebuilder, map));
       assertThat(checkpoints(prebuilder, map)).isEqualTo(checkpoints(prebuilder, map));
     }
+  }
+
+  @Test
+  void testWarmUpAfterAMoveKnowsAColumnThatWasAddedMeanwhile() {
+    Snapshot before = WarmUpTables.described();
+    Table table = before.table(WarmUpTables.POINTS).orElseThrow();
+    ChangeLog copied = table.log();
+    List<AddedColumn> added = List.of(AddedColumn.of(table.columns().size(), Type.BIGINT, 7L));
+    ChangeLog later =
+        copied
+            .withAddedColumns(added)
+            .with(
+                copied.version() + 1, List.of(new PartRef(1000, false, KeyRanges.ALL)), List.of());
+
+    Snapshot warmed =
+        WorkerWarmUp.asCopied(
+            before.withTable(table.withCommitted(table.committed().withLog(later))),
+            List.of(new Replicas.Copy(copied, KeyRanges.ALL, List.of())));
+
+    assertThat(warmed.table(WarmUpTables.POINTS).orElseThrow().log())
+        .isEqualTo(copied.withAddedColumns(added));
   }
 
   private static int checkpoints(IndexPrebuilder prebuilder, Snapshot map) {

@@ -1,17 +1,15 @@
 package org.geoquilt.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Tag;
-import java.sql.SQLException;
-import org.geoquilt.session.SqlClient;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
@@ -20,6 +18,8 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,16 +51,16 @@ class StalledSpillTest {
     }
   }
 
-
   @Test
   @Tag("slow")
   void testLoadFailsAtAGatewayWhoseDiskHangs() throws SQLException {
-    String load = "BEGIN; SAVEPOINT s; INSERT INTO notes SELECT repeat(md5(i::text), 100) FROM generate_series(1, 30000) i; COMMIT";
+    String load =
+        "BEGIN; SAVEPOINT s; INSERT INTO notes SELECT repeat(md5(i::text), 100) FROM generate_series(1, 30000) i; COMMIT";
     try (TestCluster cluster = new TestCluster(1);
         SqlClient sql = new SqlClient(cluster.connect())) {
       sql.run("CREATE TABLE notes (note text)");
       cluster.gateway(1).giveUpHungDisk();
- FaultyDisk disk = cluster.disk("coordinator-1");
+      FaultyDisk disk = cluster.disk("coordinator-1");
       disk.hangWrites();
       // Without this, a load that waits for the disk would hang the test.
       CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(disk::heal);
