@@ -257,4 +257,16 @@ class LabelledFilesTest {
     load(2);
     assertThat(analyst.run("SELECT zip FROM t")).containsExactly("01234");
   }
+
+  @Test
+  void testResumedLoadWithoutASystemKeepsItsStagingTable() throws Exception {
+    FileLoad load = new FileLoad("t", files, 0, false, false, null, label);
+    String staging = "SELECT max(oid::int8) FROM pg_class WHERE relname LIKE 'incoming%'";
+    try (Connection connection = CLUSTER.connect()) {
+      load.createTable(connection, Workspace.SILENT);
+      List<String> first = analyst.run(staging);
+      load.createTable(connection, Workspace.SILENT);
+      assertThat(analyst.run(staging)).isEqualTo(first);
+    }
+  }
 }

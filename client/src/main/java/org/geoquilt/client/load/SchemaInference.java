@@ -131,7 +131,12 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
       return List.of();
     }
     String suffix = dimensions.stream().map(Dimensions::suffix).findAny().orElse("");
-    return List.of((points && !otherShapes ? "Point" : "Geometry") + suffix, String.valueOf(srid));
+    String kind = (points && !otherShapes ? "Point" : "Geometry") + suffix;
+    if (srid != 0) {
+      return List.of(kind, String.valueOf(srid));
+    }
+    // The server leaves out what restricts nothing, and a resumed load compares the two.
+    return kind.equals("Geometry") ? List.of() : List.of(kind);
   }
 
   @Override
