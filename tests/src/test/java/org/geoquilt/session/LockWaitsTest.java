@@ -573,4 +573,20 @@ class LockWaitsTest {
     append.get();
     assertThat(rowsOf("large")).isEqualTo("1|1 1|2");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TRUNCATE t, ''",
+    "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY), ''",
+    "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY), ON CONFLICT DO NOTHING"
+  })
+  void testRepeatableReadHeedsNoKeyThatWentWithItsTable(String removal, String action)
+      throws Exception {
+    ann.run("BEGIN; " + removal);
+    Future<?> waiting =
+        startWaiting(
+            bob, "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO t VALUES (1) " + action, 1);
+    ann.run("COMMIT");
+    assertThat(stateOf(waiting)).isEqualTo("40001");
+  }
 }

@@ -312,7 +312,8 @@ public final class Load implements AutoCloseable {
       return true;
     }
     try (SnapshotPin latest = catalog.pin()) {
-      return reads.findLoss(latest.snapshot(), queries).isEmpty();
+      return latest.snapshot().table(table).isPresent()
+          && reads.findLoss(latest.snapshot(), queries).isEmpty();
     }
   }
 

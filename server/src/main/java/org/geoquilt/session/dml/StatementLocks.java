@@ -165,7 +165,8 @@ final class StatementLocks {
       LockOutcome.Grant grant =
           waiter.acquire(
               List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
-      if (grant instanceof LockOutcome.Unchanged
+      // The keeper knows no rows of a TRUNCATE or a DROP, which an older snapshot still shows.
+      if ((grant instanceof LockOutcome.Unchanged && !transaction.isRepeatable())
           || vanished == MAX_VANISHED_DUPLICATES
           || load.areLive(duplicate.table(), duplicate.storedRows(), queries)) {
         throw duplicate.violation();
