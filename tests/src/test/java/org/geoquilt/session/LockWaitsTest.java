@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -285,6 +286,30 @@ class LockWaitsTest {
     ann.run("COMMIT");
     waiting.get();
     assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "SELECT FROM plain p WHERE p.n = t.n AND EXISTS (SELECT FROM plain q WHERE q.id = t.id) # 1|2",
+        "WITH w AS (TABLE plain) SELECT FROM w WHERE w.n = t.n # ''"
+      })
+  @KnownBug(name = "nested-exists-differs-after-a-wait", failsWith = "but was")
+  void testExistsWithAFurtherQueryIsTestedAsInPostgresql(String subquery, String rows)
+      throws Exception {
+    testChangedRowIsJoinedOnlyToItsFormerPartners(
+        "DELETE FROM t WHERE EXISTS (" + subquery + ")", rows);
+  }
+
+  @Test
+  @KnownBug(name = "merge-with-a-subquery-runs-again-whole", failsWith = "23505")
+  void testMergeWithASubqueryInItsJoinMatchesNoLaterKey() throws Exception {
+    testMergeTestsAgainOnlyTheRowsThatItMatched(
+        "INSERT INTO t VALUES (3, 3)",
+        "(VALUES (3, 0))",
+        "AND EXISTS (SELECT FROM plain q WHERE q.id < p.id)",
+        "23505");
   }
 
   /** Such a subquery is computed for the distinct values that the outer rows have. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -161,5 +162,18 @@ class SequencePositionsTest {
 
     ann.run("UPDATE t SET id = 5 WHERE id = 4");
     assertThat(ann.run(DRAW)).containsExactly("6");
+  }
+
+  @Test
+  @KnownBug(name = "appends-can-conflict", failsWith = "restarted the sequence")
+  void testAppendThatCallsNextvalCommitsBesideARestart() throws SQLException {
+    ann.run("BEGIN; CREATE TABLE other (id int); INSERT INTO other VALUES (nextval('t_id_seq'))");
+    try {
+      bob.run("SET lock_timeout = 1; " + ALTER + "RESTART 4; " + DRAW);
+    } catch (SQLException waited) {
+      assertThat(waited.getSQLState()).isEqualTo("55P03");
+    }
+
+    assertThat(ann.run("COMMIT; TABLE other")).containsExactly("4");
   }
 }
