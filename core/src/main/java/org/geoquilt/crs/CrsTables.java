@@ -17,6 +17,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.geoquilt.crs.operation.Ellipsoid;
@@ -36,6 +37,7 @@ public final class CrsTables {
 
   private static final Pattern SHIFTED = Pattern.compile("\\+(datum|towgs84|nadgrids)=");
   private static final Set<String> IDLE_PARAMETERS = Set.of("+no_defs", "+wktext", "+type=crs");
+  private static final Pattern INIT = Pattern.compile("(?i)\\+init=(?:epsg|esri):(\\d{1,6})\\b");
   private static final String END = " +no_defs";
   private static final Pattern TITLE = Pattern.compile(" \\+title=[A-Z]+:(\\d{1,9})$");
 
@@ -93,6 +95,16 @@ public final class CrsTables {
    * needs no shift to WGS 84, or is listed with its title can be identified.
    */
   public static OptionalInt sridOfProjString(String text) {
+    Matcher code = INIT.matcher(text);
+    if (code.find()) {
+      return IntStream.of(Integer.parseInt(code.group(1)))
+          .filter(
+              srid ->
+                  parametersOf(code.replaceFirst("")).stream()
+                      .allMatch(word -> repeats(word, srid)))
+          .findAny();
+    }
+
     Set<String> given = parametersOf(text);
     return IntStream.concat(
             sridListedAs(text).stream().mapToInt(srid -> srid),
@@ -102,6 +114,14 @@ public final class CrsTables {
                 .filter(_ -> text.contains("+datum=") || UNSHIFTED.matcher(text + " ").find())
                 .filter(srid -> parametersOf(system(srid).get(2)).equals(given)))
         .findFirst();
+  }
+
+  /** Whether a parameter says only what the system of an SRID has anyway. */
+  private static boolean repeats(String parameter, int srid) {
+    String listed = isBuiltIn(srid) ? withShift(system(srid)) : "";
+    return parametersOf(listed).contains(parameter)
+        || (UNSHIFTED.matcher(listed).find()
+            && parameter.matches("\\+(ellps=(WGS84|GRS80)|towgs84=0(,0)+)"));
   }
 
   private static Set<String> parametersOf(String projString) {
@@ -191,6 +211,11 @@ public final class CrsTables {
         Math.toRadians(Double.parseDouble(row.get(5))),
         AreaOfUse.parse(row.get(6)),
         PipelineParser.parse(row.get(7)));
+  }
+
+  /** Whether a system is known to have lengths. One that is not built in may have either. */
+  public static boolean isProjected(int srid) {
+    return isBuiltIn(srid) && !isInDegrees(srid);
   }
 
   /** Whether a system is known to have longitudes and latitudes. */

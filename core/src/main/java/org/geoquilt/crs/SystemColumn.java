@@ -28,7 +28,7 @@ public record SystemColumn(String name, int position, boolean isCertain) {
           "(?i)\\b(?:EPSG|ESRI)(?:[:/][\\d.]*[:/]|\\W*)(\\d{4,6})\\b(?!.*\\b(?:EPSG|ESRI))");
 
   /** Well-known text, a PROJ string or PROJJSON. */
-  private static final Pattern DEFINITION = Pattern.compile("[A-Z]\\[\"|\\bproj=|CRS\"");
+  private static final Pattern DEFINITION = Pattern.compile("[A-Z]\\[\"|\\bproj=|^\\+init=|CRS\"");
 
   private static final String FOOTPRINT = "footprintSRS";
 
@@ -81,7 +81,7 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   /** Returns the SRID of a code, a definition or a datum's name, and otherwise nothing. */
   public OptionalInt named(String value) {
     String text = Strings.nullToEmpty(value).strip();
-    if (DEFINITION.matcher(text).find() && !text.startsWith("+init=")) {
+    if (DEFINITION.matcher(text).find()) {
       return SystemDefinitions.identify(text);
     }
     Matcher code = CODE.matcher(text);
@@ -91,6 +91,11 @@ public record SystemColumn(String name, int position, boolean isCertain) {
     return isCertain || (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1)))
         ? CrsIdentifier.ofDatum(text)
         : OptionalInt.empty();
+  }
+
+  /** Whether a value may be no system at all, but some other number under the same name. */
+  public boolean mayBeOtherNumber(String value) {
+    return !isCertain && value != null && CODE.matcher(value.strip()).matches();
   }
 
   /**

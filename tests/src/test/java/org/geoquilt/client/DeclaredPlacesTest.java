@@ -439,4 +439,24 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(workspace.csv("SELECT ST_Point(1, 2, 3857), 3857 AS epsg, 'WGS84' AS geodeticdatum"))
         .containsExactly("SRID=3857;POINT(1 2),3857,WGS84");
   }
+
+  @Test
+  void testUnknownCodeIsRefusedWhereverItStands() throws Exception {
+    assertRefused(null, "lon,lat,crs\n139.7,35.6,EPSG:6301\n", "6301", "--from-srid");
+    Path keyed = file("srid=6301/a.csv", "lon,lat\n139.7,35.6\n");
+    assertRefused(null, workspace.request("t", keyed), "6301", "--from-srid");
+    assertThat(loaded(null, "lon,lat,crs\n139.7,35.6,99810\n", PLACE)).containsExactly(UNSHIFTED);
+  }
+
+  @Test
+  void testParametersAfterInitMustAgreeWithItsCode() throws Exception {
+    assertRefused(null, "x,y,crs\n300000,60000,+init=epsg:2263 +units=m\n", "--from-srid");
+    String expanded = "\"+init=epsg:4326 +proj=longlat +datum=WGS84 +ellps=WGS84 +towgs84=0,0,0\"";
+    assertThat(
+            loaded(
+                null,
+                "lon,lat,crs\n139.7,35.6,+init=EPSG:4301\n139.7,35.6," + expanded + "\n",
+                PLACE))
+        .containsExactly(SHIFTED, UNSHIFTED);
+  }
 }

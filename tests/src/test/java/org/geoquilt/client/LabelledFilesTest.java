@@ -269,4 +269,15 @@ class LabelledFilesTest {
       assertThat(analyst.run(staging)).isEqualTo(first);
     }
   }
+
+  @Test
+  void testMendedHeaderMayNeedNoNewColumn() throws Exception {
+    analyst.run("CREATE TABLE t (id bigint, geom geometry)");
+    Path file = Files.writeString(directory.resolve("may.csv"), "idd,lon,lat\n1,1,500\n");
+    files = List.of(new InputFile(file, ArchivesAndLaterFilesTest.options(null, null, true)));
+    assertThatThrownBy(() -> load(2)).hasMessageContaining("may.csv");
+    Files.writeString(file, "id,lon,lat\n1,1,50\n");
+    load(2);
+    assertThat(analyst.run("SELECT id FROM t")).containsExactly("1");
+  }
 }

@@ -204,11 +204,13 @@ public record FileLoad(
       throws SQLException {
     SchemaEvolution.Alteration planned =
         new SchemaEvolution(this, files, columns).plan(RowCounter.SILENT);
-    if (planned.isEmpty() || CommittedLoad.find(connection, label).isPresent()) {
+    if (CommittedLoad.find(connection, label).isPresent()) {
       return SchemaEvolution.Alteration.NONE;
     }
     dropStagingUnlessItHas(connection, planned.applyTo(columns.all()));
-    new StagingTables(label, List.of(table)).create(connection, planned);
+    if (!planned.isEmpty()) {
+      new StagingTables(label, List.of(table)).create(connection, planned);
+    }
     return planned;
   }
 

@@ -64,7 +64,7 @@ public final class InputFile {
     List<Column> fields = new InputFile(source, given, false).firstHeading().geometryFields();
     String y = fields.size() == 2 ? fields.getLast().name() : "";
     return GeometryNames.saysWgs84(y)
-        || (GeometryNames.isLatitude(y) && !CrsTables.isInDegrees(system));
+        || (GeometryNames.isLatitude(y) && CrsTables.isProjected(system));
   }
 
   /** Whether the geometry is made from columns of which the file itself declares no system. */
@@ -106,7 +106,7 @@ public final class InputFile {
     return SystemColumn.among(List.copyOf(keys.keySet())).stream()
         .flatMap(column -> column.sridOf(keys.get(column.name())).stream().boxed())
         // Darwin Core's coordinates are always degrees.
-        .filter(system -> source.description().isEmpty() || CrsTables.isInDegrees(system))
+        .filter(system -> source.description().isEmpty() || !CrsTables.isProjected(system))
         .toList();
   }
 

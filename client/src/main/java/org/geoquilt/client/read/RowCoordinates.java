@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.TreeSet;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.crs.SystemColumn;
@@ -100,20 +99,22 @@ final class RowCoordinates {
     NavigableSet<Integer> claims = new TreeSet<>(keyed);
     Optional.ofNullable(declared).ifPresent(claims::add);
     for (SystemColumn column : SystemColumn.governing(systems, values)) {
-      OptionalInt srid = column.sridOf(values.get(column.position()));
-      if (namedAsDegrees
-          && column.isCertain()
-          && srid.isPresent()
-          && !CrsTables.isBuiltIn(srid.getAsInt())) {
-        throw InputRow.bad(
-            "its %s %d is no built-in system, and may or may not be that of its degrees; give --from-srid"
-                .formatted(column.name(), srid.getAsInt()));
-      }
-      srid.ifPresent(claims::add);
+      String value = values.get(column.position());
+      column.sridOf(value).stream()
+          .filter(
+              srid ->
+                  !namedAsDegrees || CrsTables.isBuiltIn(srid) || !column.mayBeOtherNumber(value))
+          .forEach(claims::add);
     }
     Collections.addAll(claims, own);
     if (claims.contains(Geometries.WGS_84)) {
       claims.remove(WGS_84_WITH_HEIGHTS);
+    }
+    if (namedAsDegrees && !claims.stream().allMatch(CrsTables::isBuiltIn)) {
+      throw InputRow.bad(
+          "its systems "
+              + claims
+              + " are not all built in, and may or may not be in degrees; give --from-srid");
     }
     boolean inDegrees = namedAsDegrees || claims.stream().allMatch(CrsTables::isInDegrees);
     claims.removeIf(srid -> CrsTables.isInDegrees(srid) != inDegrees);
