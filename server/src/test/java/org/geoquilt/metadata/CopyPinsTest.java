@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
@@ -191,6 +192,19 @@ class CopyPinsTest {
     }
     long part = catalog.latest().listedParts().getFirst().id();
     commit(100, (base, _) -> base.withoutTable(0));
+    assertThat(catalog.retention().skippedIds().contains(part)).as("is kept for good").isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "forced-recovery-keeps-space", failsWith = "is kept for good")
+  void testPartOfALoadThatAForcedRecoveryAbortedCanBeCollected() {
+    long part;
+    try (Lease _ = catalog.openLoad(null)) {
+      part = catalog.newId();
+      catalog.acceptLoss();
+    }
+    commit(100);
+
     assertThat(catalog.retention().skippedIds().contains(part)).as("is kept for good").isFalse();
   }
 

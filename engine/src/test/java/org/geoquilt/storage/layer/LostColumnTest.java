@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
@@ -151,6 +152,19 @@ class LostColumnTest implements CatalogView {
     try (SegmentRefs refs = store.newRefs()) {
       assertThat(refs.view(mistaken).held()).isEqualTo(KeyRanges.NONE);
     }
+  }
+
+  @Test
+  @KnownBug(name = "lost-column-of-0.3-shows-in-another", failsWith = "2026")
+  void testTwoColumnsOfRelease03AreToldApart() throws IOException {
+    merge(load(first.withAddedColumns(List.of(YEAR)), 12, 2L, 1999L));
+    store.close();
+    removeVersionsOfColumns();
+    forks.add(10L);
+    open();
+
+    assertThat(secondColumn(first.trimmed(10).withAddedColumns(successors().subList(0, 1))))
+        .containsExactly(1L);
   }
 
   /** Gives the one merged file, which has two columns, the footer of release 0.3. */
