@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.disk.FaultyDisk;
@@ -68,6 +69,19 @@ class SickWorkerTest {
     create("late", 1000);
     await(SICK, "worker-1|down");
     assertThat(analyst.run("SELECT count(*) FROM late")).containsExactly("1000");
+  }
+
+  /** Each operation ends before the disk would count as stalled. */
+  @Test
+  void testSlowDiskIsNotWaitedFor() throws SQLException {
+    FaultyDisk disk = cluster.disk("worker-1");
+    int before = disk.faults();
+    disk.slowDown(Duration.ofMillis(700));
+    assertThat(
+            analyst.run(
+                "SELECT count(*) FROM (SELECT FROM t GROUP BY repeat(md5(id::text), 32)) g"))
+        .containsExactly("270000");
+    assertThat(disk.faults() - before).isLessThan(300);
   }
 
   @Test

@@ -81,7 +81,9 @@ public final class DiskChecker implements AutoCloseable {
     WatchedDisk disk = volume.disk();
     disk.tick();
     DiskHealth now =
-        new DiskHealth(disk.isStalled(), disk.isHung() ? Optional.of(DiskHealth.HUNG) : failure);
+        new DiskHealth(
+            disk.isStalled() || disk.pace.crawls(),
+            disk.isHung() ? Optional.of(DiskHealth.HUNG) : failure);
     if (!now.equals(health)) {
       listener.accept(now);
       health = now;

@@ -5,7 +5,7 @@ import java.util.Optional;
 /**
  * What a {@link DiskChecker} finds.
  *
- * @param stalled whether an operation is late; that comes and goes on a busy disk
+ * @param stalled whether an operation is late, or all are slow; that comes and goes on a busy disk
  * @param sickness why the disk is unfit for service, if it is
  */
 public record DiskHealth(boolean stalled, Optional<String> sickness) {

@@ -79,6 +79,7 @@ public final class WatchedDisk {
   public final AtomicLong temporaryBytes = new AtomicLong();
 
   volatile long sparedBytes;
+  final TransferPace pace = new TransferPace();
 
   private final DiskFile.Opener opener;
   private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
@@ -107,6 +108,7 @@ public final class WatchedDisk {
     long faded = recentTemporaryBytes / 8 * 7;
     recentTemporaryBytes = Math.max(temporaryBytes.get(), faded);
     oldestAge = timers.stream().mapToLong(timer -> now - timer.firstTick).max().orElse(0);
+    pace.tick(isStalled());
   }
 
   /** From now on, callers stop waiting for a disk that hangs. Only scratch files can bear that. */
@@ -263,7 +265,14 @@ public final class WatchedDisk {
   }
 
   private Transfer timing(Transfer transfer) {
-    return (position, bytes) -> timed(doing(() -> transfer.run(position, bytes)));
+    return (position, bytes) -> {
+      pace.begin();
+      try {
+        timed(doing(() -> transfer.run(position, bytes)));
+      } finally {
+        pace.end();
+      }
+    };
   }
 
   /** A transfer that may be given up has a buffer of its own, which this returns rewound. */

@@ -31,6 +31,7 @@ public final class FaultyDisk implements DiskFile.Opener {
   private volatile boolean writesHang;
   private volatile Predicate<Path> unreadable = _ -> false;
   private volatile String writeError;
+  private volatile Duration delay = Duration.ZERO;
   private volatile Damage damage;
   private volatile DiskFile lastScratchFile;
 
@@ -45,6 +46,11 @@ public final class FaultyDisk implements DiskFile.Opener {
 
   public void hangWrites() {
     writesHang = true;
+  }
+
+  /** Makes every read and write take so long. */
+  public void slowDown(Duration each) {
+    delay = each;
   }
 
   /** With the C library's message. */
@@ -71,6 +77,7 @@ public final class FaultyDisk implements DiskFile.Opener {
     writesHang = false;
     unreadable = _ -> false;
     writeError = null;
+    delay = Duration.ZERO;
     damage = null;
   }
 
@@ -144,8 +151,9 @@ public final class FaultyDisk implements DiskFile.Opener {
   }
 
   private void hangWhile(BooleanSupplier hangs) {
-    if (hangs.getAsBoolean()) {
+    if (hangs.getAsBoolean() || delay.isPositive()) {
       faults.incrementAndGet();
+      Uninterruptibles.sleepUninterruptibly(delay);
     }
     while (hangs.getAsBoolean()) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
