@@ -18,8 +18,10 @@ With a dead third worker the query would have got 53100, though it fits by itsel
 **A first fix was too weak.** On disks of 2.8 GB it was silent again. A task that waits for a hung disk still reports about once a minute, and each report restarted the minute's patience.
 That task also held its shuffle files on the sound workers. Now only a new failure restarts the patience, and a task that waits for room does not go to the last resort.
 
-**Test.** `RetryRoundsTest.testReplicasThatFailedAreAskedAgainWhileTheLastOneHangs` hung without the fix. The tests of `Crowded`, there and in `UserShareTest`, do not compile without it. `faults/short` is unchanged.
+**Test.** `RetryRoundsTest.testReplicasThatFailedAreAskedAgainWhileTheLastOneHangs` hung without the fix. The tests of `Crowded`, there and in `UserShareTest`, do not compile without it. `faults/short` is unchanged, and passes. The copy with disks of 3.3 GB passed both of its runs.
 
 **Cost.** Two oversized queries side by side, or one beside idle cursors that hold the room, get their 53100 up to a minute later.
 
-**Left.** A stage reads its tasks one after another, and notices a failure only at that task's turn. So one retry can double a stage's time.
+**Left.** With 2.8 GB, where one such grouping barely fits, one of two runs still failed. Two groupings each kept a shuffle file on one worker and crowded each other out in turn, for over 180 s
+(`crowded-queries-hold-each-other-up`). The rounds are bounded for each task, but not for the query. A rule by which the younger query gives way was not built.
+ A stage reads its tasks one after another, and notices a failure only at that task's turn. So one retry can double a stage's time.
