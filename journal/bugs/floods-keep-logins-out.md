@@ -11,3 +11,8 @@
 **Test.** `PreAuthConnectionsTest.testSilentFloodSparesALoginFromItsOwnAddress` failed without the fix.
 
 **Cost.** An eviction looks at up to 2,000 entries.
+
+**Then** the names that have never logged in from an address were made to count as one, so a flood of varied names spares the users who have. `testFloodOfVariedNamesSparesAUserWhoHasLoggedInFromThere` failed without that.
+Sparing every existing user lost, since a stranger could then learn which names exist. He can now learn only which have logged in from his own address.
+
+**Still open.** A slow first login can be evicted, which `testFloodOfVariedNamesSparesAFirstLogin` shows. The console's and the inner ports have no defence.

@@ -8,6 +8,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.LaterRefusals;
 import org.geoquilt.sql.parser.StatementParser;
 import org.geoquilt.sql.statement.Statement;
 
@@ -63,10 +64,15 @@ public record Command(
 
   static List<Command> parse(String sql, boolean conformingStrings) {
     List<Command> commands =
-        StatementParser.parse(
-            Lexer.tokens(sql, conformingStrings),
-            (statement, tokens) ->
-                new Command(statement, "", isKept(statement) ? Token.written(tokens).length() : 0));
+        LaterRefusals.applying(
+            () ->
+                StatementParser.parse(
+                    Lexer.tokens(sql, conformingStrings),
+                    (statement, tokens) ->
+                        new Command(
+                            statement,
+                            "",
+                            isKept(statement) ? Token.written(tokens).length() : 0)));
     // What it discards could not be brought back if a later statement failed.
     if (commands.reversed().stream()
         .skip(1)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class PreAuthConnectionsTest {
@@ -63,5 +64,15 @@ class PreAuthConnectionsTest {
     IntStream.rangeClosed(1, 6)
         .forEach(k -> preAuth.enter("office", () -> evicted.add(k)).identify("user" + k));
     assertThat(evicted).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  @KnownBug(name = "floods-keep-logins-out", failsWith = "not to contain")
+  void testFloodOfVariedNamesSparesAFirstLogin() {
+    PreAuthConnections preAuth = new PreAuthConnections(4, Duration.ofHours(1));
+    List<String> evicted = new ArrayList<>();
+    List.of("ann", "a", "b", "c", "d")
+        .forEach(name -> preAuth.enter("office", () -> evicted.add(name)).identify(name));
+    assertThat(evicted).doesNotContain("ann");
   }
 }

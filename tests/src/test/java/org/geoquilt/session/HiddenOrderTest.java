@@ -2,14 +2,17 @@ package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringWriter;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /** Blurred rows come, and are numbered, as their source was loaded and not as its places lie. */
 class HiddenOrderTest extends RightsFixture {
@@ -98,7 +101,6 @@ class HiddenOrderTest extends RightsFixture {
           common    |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT geom, id FROM $_all INTERSECT ALL SELECT geom, id FROM $_all LIMIT 5) u
           remaining |  5 | CREATE VIEW $ AS SELECT id, 0 AS n FROM (SELECT ST_X(geom)::int, id FROM $_all EXCEPT SELECT ST_X(geom)::int, id FROM $_all WHERE id > 5) u
           valued    |  2 | CREATE TABLE $ (id int, n serial); INSERT INTO $ VALUES ((SELECT id FROM $_all LIMIT 1)), ((SELECT id FROM $_all OFFSET 1 LIMIT 1))
-          assigned  |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT min(id) FROM $_all GROUP BY geom LIMIT 1)
           counted   | 12 | CREATE SEQUENCE $_n; CREATE TABLE $ AS WITH w AS (SELECT min(id) AS id, nextval('$_n') AS n FROM $_all GROUP BY geom) TABLE w
           """)
   void testNothingWithinAQueryPicksRowsByTheirPlaces(String name, int rows, String script)
@@ -113,5 +115,28 @@ class HiddenOrderTest extends RightsFixture {
         CREATE TABLE fixes AS SELECT 4 - id AS day, ST_Point(id, 0) AS geom FROM generate_series(1, 3) id;
         CREATE TABLE days AS SELECT array_agg(day) FROM (SELECT day FROM fixes GROUP BY day, geom) g""");
     assertThat(administrator.run("TABLE days")).containsExactly("{1,2,3}");
+  }
+
+  @Test
+  @KnownBug(name = "limit-in-an-update-follows-places", failsWith = "but was")
+  void testUpdateDoesNotPickRowsByTheirPlaces() throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(
+        "assigned",
+        1,
+        "CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT min(id) FROM $_all GROUP BY geom LIMIT 1)");
+  }
+
+  @Test
+  @KnownBug(name = "copied-out-rows-follow-hidden-places", failsWith = "as they were loaded")
+  void testCopySendsRowsAsTheyWereLoaded() throws Exception {
+    administrator.run(
+        "CREATE TABLE dumped AS SELECT id, ST_Point(id * 5 % 12 * 3, 10, 4326) AS geom FROM generate_series(1, 12) id");
+    StringWriter dump = new StringWriter();
+    administrator
+        .connection()
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY dumped (id) TO STDOUT", dump);
+    assertThat(dump.toString().lines().map(Integer::valueOf)).as("as they were loaded").isSorted();
   }
 }

@@ -26,6 +26,10 @@ class SmallDifferencesTest {
     try (SqlClient owner = new SqlClient(cluster.connect())) {
       owner.run(
           "CREATE TABLE plots AS SELECT i AS id, 0.5 AS share, ST_Point(i % 2, 0) AS geom FROM generate_series(1, 60) i");
+      owner.run(
+          """
+          CREATE FUNCTION draw() RETURNS float8 RETURN random();
+          CREATE FUNCTION lucky(share numeric) RETURNS boolean RETURN draw() < share""");
     }
   }
 
@@ -53,6 +57,10 @@ class SmallDifferencesTest {
         "plots b LEFT JOIN plots a ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
         "plots a RIGHT JOIN plots b ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
         "plots a JOIN generate_series(1, 30) b ON random() < a.share",
+        "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE lucky(a.share)",
+        "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE random() < (SELECT c.share FROM plots c WHERE c.id = a.id)",
+        "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE (SELECT random() < a.share)",
+        "(SELECT x.id, x.share + 0 AS share FROM plots x, plots b WHERE x.id % 2 = b.id % 2) a WHERE random() < a.share",
         "plots b, plots a, plots c WHERE a.id % 2 = b.id % 2 AND c.id = b.id AND random() < a.share"
       })
   void testVolatileConditionOnOneSideIsAskedOnceForEachOfItsRows(String join) throws SQLException {
@@ -88,7 +96,6 @@ class SmallDifferencesTest {
         "SELECT count(*) OVER (w PARTITION BY share) FROM plots WINDOW w AS (PARTITION BY id)",
         "SELECT percentile_disc(1 ORDER BY id DESC) WITHIN GROUP (ORDER BY id) FROM plots"
       })
-  @KnownBug(name = "small-sql-differences", failsWith = "Expecting code to raise")
   void testTwoClausesOfOneKindAreRefused(String query) {
     assertThatThrownBy(() -> sql.run(query))
         .isInstanceOfSatisfying(
@@ -163,5 +170,87 @@ class SmallDifferencesTest {
   void testCopyDoesNotFillAMaterializedView() throws SQLException {
     sql.run("CREATE MATERIALIZED VIEW unfilled AS SELECT 1 AS a WITH NO DATA");
     assertThatThrownBy(() -> sql.copy("unfilled", "2\n")).hasMessageContaining("changing the view");
+  }
+
+  @Test
+  void testRestoredDefinitionMayHaveTwoClausesOfOneKind() throws SQLException {
+    sql.run(
+        """
+        CALL system.define('function', 'doubled()', 'CREATE FUNCTION doubled() RETURNS int8
+          RETURN (SELECT count(*) OVER w WINDOW w AS (ORDER BY 1), w AS ())')""");
+    assertThat(sql.run("SELECT doubled()")).containsExactly("1");
+  }
+
+  @Test
+  void testJsonbTakesSubscripts() throws SQLException {
+    assertThat(
+            sql.run(
+                """
+        SELECT j['a'], j['a'][1], j['a']['-2'], j[7], j['none'] IS NULL
+        FROM (SELECT '{"a": [4, 5], "7": true}'::jsonb AS j) v"""))
+        .containsExactly("[4, 5]|5|4|true|t");
+    assertThat(sql.failure("SELECT (ARRAY['[1]'::jsonb])[1][0]")).isEqualTo("0A000");
+  }
+
+  @Test
+  void testChangedSettingsAreListedAsPsqlAsks() throws SQLException {
+    sql.run("SET lock_timeout = '7s'");
+    assertThat(
+            sql.run(
+                """
+        SELECT name, current_setting(name) FROM pg_settings
+        WHERE source <> 'default' AND setting IS DISTINCT FROM boot_val AND name ~ 'timeout' ORDER BY 1"""))
+        .containsExactly("lock_timeout|7s");
+  }
+
+  @Test
+  void testCleaningRestoreMayDropAnExtension() throws SQLException {
+    sql.run("DROP EXTENSION IF EXISTS postgis; CREATE EXTENSION IF NOT EXISTS postgis");
+    assertThat(sql.failure("DROP EXTENSION postgis CASCADE")).isEqualTo("0A000");
+  }
+
+  @Test
+  void testTileHasAKeyForEachOfTwoColumnsOfOneName() throws SQLException {
+    assertThat(sql.run("SELECT ST_AsMVT(v) FROM (SELECT 1 AS a, 2 AS a, ST_Point(1, 1)) v"))
+        .containsExactly(
+            "\\x1a2b0a0764656661756c74120d120400000101180122030902021a01611a016122022801220228022880207802");
+  }
+
+  @Test
+  void testIndexAfterADroppedColumnIsListed() throws SQLException {
+    sql.run(
+        "CREATE TABLE thinned (a int, b int, c text); ALTER TABLE thinned DROP a; CREATE INDEX thinned_i ON thinned (b, c)");
+    try {
+      assertThat(
+              sql.run(
+                  "SELECT attname FROM pg_attribute WHERE attrelid = 'thinned_i'::regclass ORDER BY attnum"))
+          .containsExactly("b", "c");
+    } finally {
+      sql.run("DROP TABLE thinned");
+    }
+  }
+
+  @Test
+  @KnownBug(name = "sizes-of-relations-are-null", failsWith = "has a size")
+  void testTableHasASize() throws SQLException {
+    assertThat(sql.run("SELECT pg_table_size('plots') > 0")).as("has a size").containsExactly("t");
+  }
+
+  @Test
+  @KnownBug(name = "to-regtype-ignores-the-schema", failsWith = "is no type")
+  void testTypeInAMissingSchemaIsNotFound() throws SQLException {
+    assertThat(sql.run("SELECT to_regtype('nowhere.int4') IS NULL"))
+        .as("is no type")
+        .containsExactly("t");
+  }
+
+  @Test
+  @KnownBug(name = "sample-of-a-view-draws-for-pairs", failsWith = "all or no partners")
+  void testVolatileConditionOverAViewIsAskedOnceForEachRowOfItsSide() throws SQLException {
+    sql.run(
+        "CREATE TEMP VIEW pairs AS SELECT a.id, a.share FROM plots a JOIN plots b ON a.id % 2 = b.id % 2");
+    assertThat(sql.run("SELECT count(*) FROM pairs WHERE random() < share GROUP BY id"))
+        .as("all or no partners")
+        .containsOnly("30");
   }
 }

@@ -147,10 +147,28 @@ class SmallRightsTest extends RightsFixture {
         List.of(
             "ALTER TABLE tagged ADD UNIQUE (bird)",
             "CREATE UNIQUE INDEX ON tagged (bird)",
+            "UPDATE tagged SET n = 1",
             "ALTER TABLE tagged SET (audit_reads = false); ALTER TABLE tagged ADD PRIMARY KEY (bird)")) {
       assertThatThrownBy(() -> administrator.run(sql), sql)
           .hasFieldOrPropertyWithValue("SQLState", "23505")
           .hasMessageNotContaining("osprey");
     }
+  }
+
+  @Test
+  void testNoFunctionStandsInForThePlannersOwn() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE tally AS SELECT 5 AS n;
+        CREATE FUNCTION raised(more int) RETURNS int LANGUAGE sql AS 'SELECT n + more FROM public.tally'""");
+    // A restore may bring a function of any name.
+    administrator.run(
+        """
+        CALL system.define('function', 'pg_coerce_argument(integer,integer,text)',
+          'CREATE FUNCTION pg_coerce_argument(int, int, text) RETURNS int STABLE RETURN (SELECT 100)');
+        CALL system.define('function', 'pg_volatile_body()',
+          'CREATE FUNCTION pg_volatile_body() RETURNS boolean STABLE RETURN (SELECT false)')""");
+    assertThat(administrator.run("UPDATE tally SET n = raised(2) RETURNING n"))
+        .containsExactly("7");
   }
 }

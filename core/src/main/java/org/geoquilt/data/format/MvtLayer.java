@@ -3,6 +3,8 @@ package org.geoquilt.data.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,8 @@ public final class MvtLayer {
 
   private final Message layer = new Message();
   private final long extent;
-  private final Map<String, Integer> keys = new LinkedHashMap<>();
+  private final List<String> keys = new ArrayList<>();
+  private final Map<String, Integer> firstIndexes = new HashMap<>();
   private final Map<TypedValue, Integer> values = new LinkedHashMap<>();
   private Message tags = new Message();
 
@@ -39,11 +42,23 @@ public final class MvtLayer {
   public MvtLayer(String name, long extent, List<String> firstKeys) {
     layer.text(1, name);
     this.extent = extent;
-    firstKeys.forEach(key -> indexIn(keys, key));
+    firstKeys.forEach(key -> firstIndexes.putIfAbsent(key, addKey(key)));
+  }
+
+  private int addKey(String key) {
+    keys.add(key);
+    return keys.size() - 1;
   }
 
   /** Gives the next feature a property, unless the value is null. Most types become text. */
   public void property(String key, Type type, Object value) {
+    if (value != null) {
+      property(firstIndexes.computeIfAbsent(key, this::addKey), type, value);
+    }
+  }
+
+  /** The same for one of the first keys, by its position, since two may have one name. */
+  public void property(int key, Type type, Object value) {
     if (value != null) {
       TypedValue typed =
           switch (type) {
@@ -51,7 +66,7 @@ public final class MvtLayer {
             case REAL, DOUBLE, BOOLEAN -> new TypedValue(type, value);
             default -> new TypedValue(Type.TEXT, TextFormat.print(type, value));
           };
-      tags.varint(indexIn(keys, key)).varint(indexIn(values, typed));
+      tags.varint(key).varint(indexIn(values, typed));
     }
   }
 
@@ -70,7 +85,7 @@ public final class MvtLayer {
 
   /** Completes the tile. Nothing may be added afterwards. */
   public byte[] finish() {
-    keys.keySet().forEach(key -> layer.text(3, key));
+    keys.forEach(key -> layer.text(3, key));
     values.keySet().forEach(value -> layer.nest(4, encode(value)));
     return new Message().nest(3, layer.number(5, extent).number(15, VERSION)).bytes.toByteArray();
   }

@@ -169,6 +169,10 @@ public final class CallGrammar {
     List<OrderItem> order = queries.optionalOrder();
     tokens.expect(")");
     if (tokens.accept("within", "group")) {
+      LaterRefusals.refuseIf(
+          !order.isEmpty(),
+          SqlState.SYNTAX_ERROR,
+          "cannot use multiple ORDER BY clauses with WITHIN GROUP");
       order = tokens.bracketed(queries::optionalOrder);
       operands.addAll(0, OrderItem.keys(order));
     } else if (name.startsWith("percentile_") || name.equals("mode")) {

@@ -47,10 +47,7 @@ final class DdlGrammar {
     }
     if (tokens.accept("extension")) {
       tokens.accept("if", "not", "exists");
-      String name = tokens.name();
-      if (!List.of("postgis", "h3", "h3_postgis").contains(name)) {
-        throw SqlException.unsupported("the extension \"" + name + "\"");
-      }
+      builtInExtension(tokens);
       return withoutEffect("CREATE EXTENSION", List.of(), tokens);
     }
     throw SqlException.unsupported("CREATE " + tokens.label().toUpperCase(Locale.ROOT));
@@ -175,6 +172,8 @@ final class DdlGrammar {
     tokens.expect("drop");
     if (tokens.accept("schema")) {
       return SchemaGrammar.drop(tokens);
+    } else if (tokens.accept("extension")) {
+      return dropExtension(tokens);
     }
     RelationKind kind = relationKind("DROP", tokens);
     if (kind == RelationKind.INDEX) {
@@ -196,6 +195,24 @@ final class DdlGrammar {
         !tokens.accept("continue", "identity") && tokens.accept("restart", "identity");
     tokens.acceptAny("cascade", "restrict");
     return new Statement.Truncate(tables, restart);
+  }
+
+  /** The extensions are built in and stay, but {@code pg_restore --clean} must get past this. */
+  private static Statement dropExtension(Tokens tokens) {
+    tokens.accept("if", "exists");
+    tokens.list(() -> builtInExtension(tokens));
+    if (cascade(tokens)) {
+      throw SqlException.unsupported("DROP EXTENSION with CASCADE");
+    }
+    return new Statement.NoOp("DROP EXTENSION", List.of());
+  }
+
+  private static String builtInExtension(Tokens tokens) {
+    String name = tokens.name();
+    if (!List.of("postgis", "h3", "h3_postgis").contains(name)) {
+      throw SqlException.unsupported("the extension \"" + name + "\"");
+    }
+    return name;
   }
 
   private static List<TableName> tables(Tokens tokens) {

@@ -53,6 +53,20 @@ final class OperandGrammar {
     if (tokens.accept(".")) {
       return nodes.field(array, tokens.label());
     }
+    SqlNode value = subscript(array);
+    while (tokens.at("[")) {
+      tokens.deepen();
+      tokens.expect("[");
+      SqlNode key = tokens.at(":") ? null : queries.expression();
+      if (!tokens.accept("]")) {
+        throw SqlException.unsupported("a subscript of several dimensions");
+      }
+      value = nodes.function(CallMeaning.FURTHER_SUBSCRIPT, value, key);
+    }
+    return nodes.headedLike(array, "?column?", value);
+  }
+
+  private SqlNode subscript(SqlNode array) {
     tokens.expect("[");
     SqlNode index = tokens.at(":") ? nodes.number("0") : queries.expression();
     SqlNode value =
@@ -64,10 +78,7 @@ final class OperandGrammar {
                 tokens.at("]") ? nodes.number("" + Integer.MAX_VALUE) : queries.expression())
             : nodes.function("subscript", array, index);
     tokens.expect("]");
-    if (tokens.at("[")) {
-      throw SqlException.unsupported("a subscript of several dimensions");
-    }
-    return nodes.headedLike(array, "?column?", value);
+    return value;
   }
 
   private SqlNode bare() {

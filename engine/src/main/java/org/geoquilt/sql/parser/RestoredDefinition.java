@@ -35,6 +35,10 @@ record RestoredDefinition(String kind, String name) {
 
   /** The types are those of a view's columns, or null. */
   Statement parse(String sql, String types) {
+    return LaterRefusals.waiving(() -> allowed(sql, types));
+  }
+
+  private Statement allowed(String sql, String types) {
     Optional<? extends Statement> statement =
         switch (kind) {
           case "table", "view" ->

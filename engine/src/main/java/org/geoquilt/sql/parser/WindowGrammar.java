@@ -62,6 +62,10 @@ final class WindowGrammar {
       do {
         String name = tokens.name();
         tokens.expect("as");
+        LaterRefusals.refuseIf(
+            positions.containsKey(name),
+            SqlState.WINDOWING_ERROR,
+            "window \"" + name + "\" is already defined");
         positions.put(name, tokens.position());
         tokens.skip();
       } while (tokens.accept(","));
@@ -86,10 +90,12 @@ final class WindowGrammar {
   }
 
   private Window window() {
-    Window base =
-        tokens.atName() && !tokens.atAny("partition", "rows", "range", "groups")
-            ? named(tokens.name())
-            : new Window(List.of(), List.of(), DEFAULT_FRAME);
+    boolean hasBase = tokens.atName() && !tokens.atAny("partition", "rows", "range", "groups");
+    Window base = hasBase ? named(tokens.name()) : new Window(List.of(), List.of(), DEFAULT_FRAME);
+    LaterRefusals.refuseIf(
+        (hasBase && tokens.at("partition")) || (!base.order.isEmpty() && tokens.at("order")),
+        SqlState.WINDOWING_ERROR,
+        "cannot override the PARTITION BY or ORDER BY clause of a window");
     List<SqlNode> partition =
         tokens.accept("partition", "by") ? tokens.list(queries::expression) : base.partition;
     List<OrderItem> order = tokens.at("order") ? queries.optionalOrder() : base.order;

@@ -1,9 +1,13 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.SessionZone;
@@ -82,6 +86,24 @@ final class FunctionCalls {
   /** Returns whether the name is that of a volatile function in SQL. */
   boolean isVolatile(String name) {
     return overloads(name).stream().anyMatch(each -> FunctionDefinition.of(each).isVolatile());
+  }
+
+  boolean leadsToAny(String name, Set<String> called) {
+    return Iterables.any(
+        Traverser.forGraph(this::namesCalledBy).breadthFirst(name), called::contains);
+  }
+
+  private List<String> namesCalledBy(String name) {
+    return overloads(name).stream()
+        .map(FunctionDefinition::of)
+        .filter(FunctionDefinition::isVolatile)
+        .map(FunctionDefinition::body)
+        .flatMap(
+            body ->
+                IntStream.range(1, body.size())
+                    .filter(at -> body.get(at).is("("))
+                    .mapToObj(at -> body.get(at - 1).text()))
+        .toList();
   }
 
   private List<UserFunction> overloads(String name) {

@@ -38,7 +38,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
    * The function that converts a value, implicitly, to the type of the next, for the call that it
    * names last.
    */
-  static final String COERCION = "pg_coerce_argument";
+  static final String COERCION = CallSite.COERCION;
 
   private static final String ARGUMENTS = "pg_arguments";
   private static final int MAX_CALLS = 64;

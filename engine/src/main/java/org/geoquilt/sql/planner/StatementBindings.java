@@ -215,6 +215,11 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
+  public boolean leadsToAny(String function, Set<String> called) {
+    return functions.leadsToAny(function, called);
+  }
+
+  @Override
   public boolean iterates() {
     return iterates;
   }

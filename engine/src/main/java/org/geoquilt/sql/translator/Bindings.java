@@ -3,6 +3,7 @@ package org.geoquilt.sql.translator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.data.type.Column;
@@ -55,6 +56,9 @@ public interface Bindings {
 
   /** Whether it has a recursive query, each of whose steps runs the other WITH queries again. */
   boolean iterates();
+
+  /** Whether a function is one of these, or is written in SQL and may call one. */
+  boolean leadsToAny(String function, Set<String> called);
 
   /** The value in this statement of a literal whose algebra may come from an earlier one. */
   Expr.Constant literal(CallMeaning.Literal literal);

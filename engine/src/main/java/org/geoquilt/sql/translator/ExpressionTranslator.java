@@ -266,6 +266,9 @@ record ExpressionTranslator(
       }
       return ComparisonTranslator.ofRows(name, operands.stream().map(this::comparand).toList());
     }
+    if (name.equals(CallMeaning.FURTHER_SUBSCRIPT)) {
+      return jsonSubscript(node);
+    }
     if (name.equals(Collations.BY_DEFAULT) || name.equals(Collations.BY_C)) {
       return translate(operands.getFirst());
     }
@@ -280,6 +283,18 @@ record ExpressionTranslator(
         .call(name, arguments)
         .orElseGet(
             () -> perOuterRow(call(variant(name, node, arguments), node, arguments), arguments));
+  }
+
+  private Expr jsonSubscript(RexNode node) {
+    List<RexNode> operands = OpaqueCalls.operands(node);
+    Expr value =
+        OpaqueCalls.isFunction(node, CallMeaning.FURTHER_SUBSCRIPT)
+            ? jsonSubscript(operands.getFirst())
+            : translate(operands.getFirst());
+    if (value.type() != Type.JSONB || OpaqueCalls.isFunction(node, "slice")) {
+      throw SqlException.unsupported("a subscript of several dimensions");
+    }
+    return call("subscript", List.of(value, translate(operands.getLast())));
   }
 
   /** The call's operands tell whether its array starts at 0. */

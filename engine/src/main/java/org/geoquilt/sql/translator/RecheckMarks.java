@@ -16,6 +16,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.analyzer.GroupingSets;
 import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.CallSite;
 
 /**
  * Marks the parts of a change's plan that PostgreSQL treats specially when it tests a row again
@@ -24,7 +25,7 @@ import org.geoquilt.sql.tree.CallMeaning;
  */
 public final class RecheckMarks {
   /** Names a condition that is always true, and marks the inlined body of a volatile function. */
-  public static final String VOLATILE_BODY = "pg_volatile_body";
+  public static final String VOLATILE_BODY = CallSite.VOLATILE_BODY;
 
   private final Predicate<String> isVolatileFunction;
   private final Set<Plan> joinedSubqueries = Sets.newIdentityHashSet();

@@ -47,16 +47,9 @@ public record RelationTranslator(
     boolean discreet,
     NameCollation collation,
     ArrayBounds bounds) {
-  /** For a whole statement. Which rows a change picks, and what it stores, must tell no place. */
+  /** For a whole statement. */
   public RelationTranslator(Bindings bindings) {
-    boolean changes = bindings.recheckMarks().isPresent();
-    this(
-        bindings,
-        List.of(),
-        changes,
-        changes,
-        new NameCollation(bindings),
-        new ArrayBounds(bindings));
+    this(bindings, List.of(), false, false, new NameCollation(bindings), new ArrayBounds(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -232,7 +225,7 @@ public record RelationTranslator(
       case LogicalFilter filter ->
           where(filter.getInput(), OpaqueCalls.conjuncts(filter.getCondition()), ordered);
       case LogicalJoin join ->
-          new JoinTranslator(this, VolatileTerms.fromOn(join)).translate(ordered);
+          new JoinTranslator(this, new VolatileTerms(bindings).fromOn(join)).translate(ordered);
       case GroupingSets groups -> AggregateTranslator.translate(this, groups, ordered);
       case LogicalSort sort -> new SortTranslator(this, sort).translate(ordered);
       case SetOp sets -> SetOperationTranslator.translate(this, sets, ordered);
@@ -268,11 +261,12 @@ public record RelationTranslator(
   /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */
   private OrderedPlan where(RelNode from, List<RexNode> terms, boolean ordered) {
     List<RexNode> remaining = new ArrayList<>(terms);
+    RelNode sampled = new VolatileTerms(bindings).fromWhere(from, remaining);
     OrderedPlan input =
         typed(
-            from instanceof LogicalJoin join
-                ? JoinTranslator.filteringLeft(VolatileTerms.fromWhere(join, remaining), remaining)
-                : from,
+            sampled instanceof LogicalJoin join
+                ? JoinTranslator.filteringLeft(join, remaining)
+                : sampled,
             ordered);
     bindings.recheckMarks().ifPresent(marks -> marks.noteWhere(terms, input.plan()));
     RowScope row = RowScope.over(input.plan(), captured);

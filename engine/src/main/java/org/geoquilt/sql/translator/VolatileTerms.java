@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.util.ImmutableBitSet;
@@ -18,14 +21,67 @@ import org.geoquilt.sql.tree.CallMeaning;
  * one side of a join is asked once for each row of that side. This precedes decorrelation, after
  * which the values of an enclosing query look like a side of a join.
  */
-final class VolatileTerms {
+record VolatileTerms(Bindings bindings) {
   /** The calls that change the session have rules of their own. */
   private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
 
-  private VolatileTerms() {}
+  /** Takes such terms out of a WHERE, and returns its FROM with them as filters within. */
+  RelNode fromWhere(RelNode from, List<RexNode> terms) {
+    if (from instanceof LogicalJoin join) {
+      return intoSides(join, terms);
+    }
+    List<RexNode> moved =
+        terms.stream()
+            .filter(term -> showsJoin(from) && draws(term) && !InputFinder.bits(term).isEmpty())
+            .toList();
+    if (moved.isEmpty()) {
+      return from;
+    }
+    terms.removeAll(moved);
+    RexNode all = JoinTranslator.conjunction(moved, from);
+    RexNode below =
+        from instanceof LogicalProject list ? RelOptUtil.pushPastProject(all, list) : all;
+    return from.copy(from.getTraitSet(), List.of(JoinTranslator.filter(from.getInput(0), below)));
+  }
 
-  /** Takes such terms out of a WHERE, and returns the join with them as filters of its sides. */
-  static LogicalJoin fromWhere(LogicalJoin join, List<RexNode> terms) {
+  /** Whether it is a join, or a derived table of one that PostgreSQL merges into its user. */
+  private boolean showsJoin(RelNode node) {
+    return switch (node) {
+      case LogicalJoin _ -> true;
+      case LogicalProject list ->
+          showsJoin(list.getInput())
+              && !RelationTranslator.selectsSets(list)
+              && !RelationTranslator.selectsWindows(list)
+              && list.getProjects().stream().noneMatch(this::staysInItsList);
+      case LogicalFilter filter ->
+          !(OpaqueCalls.meaning(filter.getCondition()) instanceof CallMeaning.WithUse)
+              && showsJoin(filter.getInput());
+      default -> false;
+    };
+  }
+
+  private boolean staysInItsList(RexNode item) {
+    return draws(item)
+        || OpaqueCalls.hasSubquery(item)
+        || OpaqueCalls.count(
+                item,
+                call -> call instanceof CallMeaning.Function function && function.isVolatile())
+            > 0;
+  }
+
+  private boolean draws(RexNode value) {
+    return OpaqueCalls.count(
+            value,
+            call ->
+                (call instanceof CallMeaning.Function(String name)
+                        && bindings.leadsToAny(name, DRAWING))
+                    || (call instanceof CallMeaning.Closure closure
+                        && closure.query() instanceof LogicalProject list
+                        && list.getProjects().stream().anyMatch(this::draws)))
+        > 0;
+  }
+
+  private LogicalJoin intoSides(LogicalJoin join, List<RexNode> terms) {
     JoinRelType type = join.getJoinType();
     RelNode left = type.generatesNullsOnLeft() ? join.getLeft() : filtered(join, 0, terms);
     RelNode right = type.generatesNullsOnRight() ? join.getRight() : filtered(join, 1, terms);
@@ -33,7 +89,7 @@ final class VolatileTerms {
   }
 
   /** Does the same for the join's ON, where a side's unmatched rows are dropped. */
-  static LogicalJoin fromOn(LogicalJoin join) {
+  LogicalJoin fromOn(LogicalJoin join) {
     JoinRelType type = join.getJoinType();
     List<RexNode> terms = new ArrayList<>(OpaqueCalls.conjuncts(JoinTranslator.on(join)));
     RelNode left = type.generatesNullsOnRight() ? join.getLeft() : filtered(join, 0, terms);
@@ -52,7 +108,7 @@ final class VolatileTerms {
         : join.copy(join.getTraitSet(), on.get(), left, right, join.getJoinType(), false);
   }
 
-  private static RelNode filtered(LogicalJoin join, int side, List<RexNode> terms) {
+  private RelNode filtered(LogicalJoin join, int side, List<RexNode> terms) {
     RelNode rows = join.getInput(side);
     int first = side * join.getLeft().getRowType().getFieldCount();
     ImmutableBitSet columns =
@@ -66,14 +122,8 @@ final class VolatileTerms {
         rows, RexUtil.shift(JoinTranslator.conjunction(own, join), -first));
   }
 
-  private static boolean isVolatileOver(ImmutableBitSet columns, RexNode term) {
-    return OpaqueCalls.count(
-                term,
-                call ->
-                    call instanceof CallMeaning.Function function
-                        && DRAWING.contains(function.name()))
-            > 0
-        && !OpaqueCalls.hasSubquery(term)
+  private boolean isVolatileOver(ImmutableBitSet columns, RexNode term) {
+    return draws(term)
         && OpaqueCalls.count(term, CallMeaning.Merged.class::isInstance) == 0
         && !InputFinder.bits(term).isEmpty()
         && columns.contains(InputFinder.bits(term));

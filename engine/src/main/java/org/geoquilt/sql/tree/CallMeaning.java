@@ -17,6 +17,9 @@ public sealed interface CallMeaning {
   /** The function that numbers the values of the set-returning functions beside it. */
   String ORDINALITY = "with ordinality";
 
+  /** Names a subscript that follows another, which only jsonb can have. */
+  String FURTHER_SUBSCRIPT = "further subscript";
+
   /** A constant. It is compared by identity, and {@link Literals} makes one for each value. */
   final class Literal implements CallMeaning {
     private final Expr.Constant value;

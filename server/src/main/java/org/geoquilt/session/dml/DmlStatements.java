@@ -92,7 +92,7 @@ public final class DmlStatements {
   /** The table whose rows the statement changes. */
   static Table target(StatementContext context, TableName name) {
     Table table = context.writable(name);
-    if (!context.rights().canReadAll(table, context.snapshot().namespace())) {
+    if (!context.rights().canSeeInErrors(table, context.snapshot().namespace())) {
       context.transaction().rights().concealKeys();
     }
     return context.noteRowsOf(table);

@@ -182,6 +182,11 @@ public record Setting(
     return new Setting(key(name), "", false, _ -> true, false);
   }
 
+  /** Returns the value that a parameter or a ceiling has unless somebody sets it. */
+  public static String initialOf(String name) {
+    return Ceiling.named(name).map(Ceiling::none).orElseGet(() -> named(name).initial());
+  }
+
   static void requireShort(String name) {
     if (name.length() > MAX_NAME) {
       throw unrecognized(name);

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
@@ -42,11 +43,13 @@ record PgIndexes(SystemCatalog database) {
     PgRelation relation() {
       List<Column> columns = new ArrayList<>();
       for (PlainIndex.Element element : allElements()) {
-        long number = number(element);
+        Optional<String> name = IndexColumns.wholeColumn(element);
         Column source =
-            number == 0
+            name.isEmpty()
                 ? new Column(IndexColumns.label(element), Type.TEXT)
-                : table.columns().get((int) number - 1);
+                : table
+                    .columns()
+                    .get(Column.positions(table.columns(), name.stream().toList()).getFirst());
         columns.add(new Column(source.name(), source.type(), source.modifiers(), false));
       }
       return new PgRelation(

@@ -11,12 +11,16 @@ public final class PgSettings {
     return new SystemView(
         "pg_catalog",
         "pg_settings",
-        "name text, setting text",
-        () ->
-            settings.all().entrySet().stream()
-                .map(
-                    each ->
-                        SystemView.row(
-                            each.getKey(), Setting.withoutUnit(each.getKey(), each.getValue()))));
+        "name text, setting text, source text, boot_val text",
+        () -> settings.all().entrySet().stream().map(each -> row(each.getKey(), each.getValue())));
+  }
+
+  private static Object[] row(String name, String value) {
+    String initial = Setting.initialOf(name);
+    return SystemView.row(
+        name,
+        Setting.withoutUnit(name, value),
+        value.equals(initial) ? "default" : "session",
+        initial == null ? null : Setting.withoutUnit(name, initial));
   }
 }

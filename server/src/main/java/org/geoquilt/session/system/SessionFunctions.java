@@ -1,8 +1,10 @@
 package org.geoquilt.session.system;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -103,7 +105,29 @@ public record SessionFunctions(
         : start;
   }
 
+  /** For a name that each row computes, as in the command dconfig of psql. */
+  private Expr listedSetting(Expr name) {
+    Expr key = Expressions.call("lower", name);
+    List<Expr> branches = new ArrayList<>();
+    settings
+        .all()
+        .forEach(
+            (known, value) -> {
+              branches.add(
+                  Expressions.call("=", key, new Constant(Ascii.toLowerCase(known), Type.TEXT)));
+              branches.add(new Constant(value, Type.TEXT));
+            });
+    branches.add(
+        Expressions.call(
+            "unsupported", new Constant("a computed name that is not in pg_settings", Type.TEXT)));
+    return Expressions.call("case", branches);
+  }
+
   private Expr currentSetting(List<Expr> arguments) {
+    Expr name = Expressions.coerce(arguments.getFirst(), Type.TEXT);
+    if (!(name instanceof Constant)) {
+      return listedSetting(name);
+    }
     try {
       return new Constant(settings.get(text(arguments.getFirst())), Type.TEXT);
     } catch (SqlException error) {

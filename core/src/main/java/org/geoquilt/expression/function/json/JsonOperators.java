@@ -24,6 +24,11 @@ public final class JsonOperators {
   private JsonOperators() {}
 
   public static void defineIn(FunctionRegistry registry) {
+    for (Type key : List.of(TEXT, INTEGER)) {
+      registry
+          .define("subscript", JSONB, key)
+          .returns(JSONB, row -> follow(row.text(0), List.of(row.get(1).toString())));
+    }
     for (Type type : List.of(JSON, JSONB)) {
       String prefix = type.sqlName();
       step(registry, "->", type, TEXT, row -> member(row.text(0), row.text(1)));

@@ -118,8 +118,13 @@ public final class VectorTileFunctions {
         if (GeometryType.of(shape) == GeometryType.GEOMETRYCOLLECTION) {
           throw Arguments.invalid("ST_AsMVT takes no GeometryCollection; use ST_AsMVTGeom");
         }
+        int key = 0;
         for (int at : properties) {
-          addProperty(layer, first.names().get(at), first.types().get(at), values.get(at));
+          if (first.types().get(at) == Type.JSONB) {
+            addMembers(layer, values.get(at));
+          } else {
+            layer.property(key++, first.types().get(at), values.get(at));
+          }
         }
         layer.feature(shape, id >= 0 && values.get(id) instanceof Long number ? number : -1);
         hasFeature = true;
@@ -144,10 +149,8 @@ public final class VectorTileFunctions {
   }
 
   /** Each member of a jsonb object is a property by itself, unless it is null or nested. */
-  private static void addProperty(MvtLayer layer, String name, Type type, Object value) {
-    if (type != Type.JSONB) {
-      layer.property(name, type, value);
-    } else if (value instanceof String json && Json.kind(json).equals("object")) {
+  private static void addMembers(MvtLayer layer, Object value) {
+    if (value instanceof String json && Json.kind(json).equals("object")) {
       for (Json.Member member : Json.members(json)) {
         switch (Json.kind(member.value())) {
           case "string" -> layer.property(member.key(), TEXT, Json.asText(member.value()));
