@@ -39,7 +39,9 @@ record ExampleQuery(String title, String sql) {
       MapLayer main =
           drawn.stream().filter(t -> t.place().points()).findFirst().orElse(drawn.getFirst());
       examples.addAll(joins(main, drawn.stream().filter(table -> canJoin(main, table)).toList()));
-      if (main.place().points() && Reprojection.isLonLat(main.place().srid())) {
+      if (main.place().points()
+          && hasKnownSystem(main)
+          && Reprojection.isLonLat(main.place().srid())) {
         examples.add(grid(main));
       }
       examples.add(sample(drawn.getLast()));
@@ -48,9 +50,15 @@ record ExampleQuery(String title, String sql) {
     return examples;
   }
 
+  private static boolean hasKnownSystem(MapLayer table) {
+    return table.place().systems() == MapLayer.Systems.KNOWN;
+  }
+
   private static boolean canJoin(MapLayer main, MapLayer other) {
     return !other.name().equals(main.name())
         && other.place().areas()
+        && hasKnownSystem(main)
+        && hasKnownSystem(other)
         && other.place().srid() == main.place().srid()
         && !other.attributes(1).isEmpty();
   }

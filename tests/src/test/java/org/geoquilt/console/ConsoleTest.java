@@ -571,4 +571,20 @@ class ConsoleTest {
                 .findValues("coordinates"))
         .isEmpty();
   }
+
+  @Test
+  void testExamplesDoNotTakeAnUntoldSystemForDegrees() {
+    var place =
+        new MapLayer.Place(
+            new RunEvent.Heading("geom", "geometry", "shape"),
+            0,
+            new double[] {-180, -85, 180, 85},
+            true,
+            false,
+            MapLayer.Systems.ONE_UNTOLD);
+    assertThat(ExampleQuery.over(List.of(new MapLayer("nests", -1L, "", List.of(), place))))
+        .map(ExampleQuery::title)
+        .contains("Look at nests")
+        .doesNotContain("Count nests on a grid");
+  }
 }
