@@ -112,7 +112,8 @@ public final class CrsTables {
                 .mapToInt(srid -> srid)
                 .sorted()
                 .filter(_ -> text.contains("+datum=") || UNSHIFTED.matcher(text + " ").find())
-                .filter(srid -> parametersOf(system(srid).get(2)).equals(given)))
+                .filter(srid -> given.containsAll(parametersOf(system(srid).get(2))))
+                .filter(srid -> given.stream().allMatch(word -> repeats(word, srid))))
         .findFirst();
   }
 

@@ -2,6 +2,7 @@ package org.geoquilt.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
@@ -11,6 +12,9 @@ import java.sql.DriverManager;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.geoquilt.KnownBug;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
@@ -458,5 +462,27 @@ class DeclaredPlacesTest extends FileCases {
                 "lon,lat,crs\n139.7,35.6,+init=EPSG:4301\n139.7,35.6," + expanded + "\n",
                 PLACE))
         .containsExactly(SHIFTED, UNSHIFTED);
+  }
+
+  @Test
+  void testProjStringMayRepeatTheEllipsoidOfItsDatum() throws Exception {
+    String rows = "lon,lat,crs\n139.7,35.6,+proj=longlat +ellps=WGS84 +datum=WGS84 +no_defs\n";
+    assertThat(loaded(null, rows, PLACE)).containsExactly(UNSHIFTED);
+  }
+
+  @Test
+  @KnownBug(name = "export-needs-a-right-on-the-systems", failsWith = "Cannot find SRID")
+  void testExportNeedsNoRightOnTheSystems() throws Exception {
+    addSystem();
+    analyst.run("CREATE USER ann PASSWORD 'secret'");
+    analyst.run("REVOKE SELECT ON spatial_ref_sys FROM PUBLIC");
+    try (var ann =
+        DriverManager.getConnection(workspace.cluster().url(1) + "&user=ann&password=secret")) {
+      Export export = new Export("SELECT ST_Point(0, 0, 900915)", ExportFormat.GEOJSON);
+      assertThatCode(() -> export.toFile(ann, file(""), Workspace.SILENT))
+          .doesNotThrowAnyException();
+    } finally {
+      analyst.run("GRANT SELECT ON spatial_ref_sys TO PUBLIC");
+    }
   }
 }
