@@ -12,6 +12,8 @@ Findings = Iterator[tuple[str, Event]]
 EXPIRED = "72000"
 REQUESTS = ["moment", "naming", "recollection", "widening", "defaults", "transfer", "balances"]
 ACCOUNTS = 3
+COMMITTER_BACKOFF_SECONDS = 60  # Gateways can disagree for this long about which of them keeps the locks.
+EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")  # No fault of workers may cost a lock.
 QUESTIONS = [
     model.DIGESTS,
     *(model.JOIN.format(table, model.WRITERS) for table in model.TABLES),
@@ -92,7 +94,9 @@ def is_excused(event: Event, events: dict[str, list[Event]]) -> bool:
     if event["error"][0] != wire.CONFLICT:
         return False
     if event["kind"] == "transfer":
-        return locks.explains_conflict(event, events)
+        harmful = [played for played in events["played"] if played["name"].startswith(EPISODES_THAT_HARM_GATEWAYS)]
+        harmed = any(p["begin"] < event["end"] and event["begin"] < p["end"] + COMMITTER_BACKOFF_SECONDS for p in harmful)
+        return harmed and locks.explains_conflict(event, events)
     return event["kind"] == "write" and any(locks.overlap(event, widening) for widening in events["widening"])
 
 

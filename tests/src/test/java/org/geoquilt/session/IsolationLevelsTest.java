@@ -48,6 +48,16 @@ class IsolationLevelsTest {
     CLUSTER.close();
   }
 
+  /** A load must not wait, unless the other block still has the table altered or truncated. */
+  private void loadBeside(String block, String load) throws SQLException {
+    if (block.matches(".*(ALTER TABLE|TRUNCATE) nests.*") && !block.endsWith("ROLLBACK TO s")) {
+      ForgetfulKeeper.runPastLocks(CLUSTER, bob, load);
+    } else {
+      bob.run("SET lock_timeout = '30s'");
+      bob.run(load);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -62,10 +72,8 @@ class IsolationLevelsTest {
   void readCommittedSeesEveryLoadWhateverItDidBefore(String before) throws SQLException {
     ann.run("BEGIN");
     ann.run(before);
-    ForgetfulKeeper.runPastLocks(
-        CLUSTER,
-        bob,
-        "INSERT INTO nests VALUES (2, 'POINT(2 2)'); CREATE TABLE late AS SELECT 3 AS id");
+    loadBeside(
+        before, "INSERT INTO nests VALUES (2, 'POINT(2 2)'); CREATE TABLE late AS SELECT 3 AS id");
     assertThat(ann.run(IDS)).containsExactly("1", "2");
     assertThat(ann.run("TABLE late")).containsExactly("3");
     ann.run("COMMIT");
@@ -81,7 +89,7 @@ class IsolationLevelsTest {
       ann.run(emptying);
       assertThat(ann.run(IDS)).isEmpty();
     }
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (4, NULL)");
+    loadBeside(emptying, "INSERT INTO nests VALUES (4, NULL)");
     ann.run("COMMIT");
     assertThat(bob.run(IDS)).containsExactly("4");
   }
@@ -220,7 +228,7 @@ class IsolationLevelsTest {
   @Tag("slow")
   void norHoweverItWasCopiedOrIsReplaced(String before, String after) throws SQLException {
     ann.run("BEGIN; " + before);
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (2, NULL)");
+    loadBeside(before, "INSERT INTO nests VALUES (2, NULL)");
     assertThatThrownBy(() -> ann.run(after + "; COMMIT"))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
     assertThat(bob.run(IDS)).containsExactly("1", "2");
@@ -243,7 +251,7 @@ class IsolationLevelsTest {
       })
   void aCopyThatHasTheLoadIsNoConflict(String before, String after) throws SQLException {
     ann.run("BEGIN; " + before);
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO nests VALUES (2, NULL)");
+    loadBeside(before, "INSERT INTO nests VALUES (2, NULL)");
     ann.run(after + "; COMMIT");
     assertThat(bob.run("SELECT id FROM copies ORDER BY id")).containsExactly("1", "2");
   }
