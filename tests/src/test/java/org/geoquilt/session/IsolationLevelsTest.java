@@ -50,7 +50,9 @@ class IsolationLevelsTest {
 
   /** A load must not wait, unless the other block still has the table altered or truncated. */
   private void loadBeside(String block, String load) throws SQLException {
-    if (block.matches(".*(ALTER TABLE|TRUNCATE) nests.*") && !block.endsWith("ROLLBACK TO s")) {
+    if (block
+        .replaceAll("SAVEPOINT s.*ROLLBACK TO s", "")
+        .matches(".*(ALTER TABLE|TRUNCATE) nests.*")) {
       ForgetfulKeeper.runPastLocks(CLUSTER, bob, load);
     } else {
       bob.run("SET lock_timeout = '30s'");
