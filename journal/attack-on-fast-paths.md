@@ -13,7 +13,7 @@ and loaded under open snapshots, columns were dropped, added and retyped, and a 
 
 About 23,600 comparisons of 5,900 queries found no wrong answer. Of those, 9,700 were of builds with the vectorised filters.
 
-One query exceeded its time limit, and **that is still open**. An `EXISTS` under an `OR` made it group by pairs of rows, and a later semi-join then probed with `any_value(z.geom)`.
+One query exceeded its time limit, which was [mended later](bugs/repeated-giant-in-a-semi-join.md). An `EXISTS` under an `OR` made it group by pairs of rows, and a later semi-join then probed with `any_value(z.geom)`.
 Once a load had added a polygon of 3,042 vertices that passed the filter, it took 3 s on one worker of either release, and over 30 s on four workers with 400 MiB each. One stack sample showed a
 worker in `Fragmenter.cut`, so the same computed shape is probably cut again for each row that carries it. The plan has no pre-aggregation. Whether four workers of cab2c210 are as slow was not tried.
 

@@ -408,8 +408,38 @@ It ran a test only where a row gives a result, and did so at 94172ed3. All 54 pl
 The other existing tests were only added to. The other new programs in `faults/cases` that have an original differ from it at most in their opening comments.
 `batches-take-away-row-locks` has not changed since its last check.
 
-Eight of the nine weaker ones were then restored as the table asks, and nobody has checked that yet. The removed checks of `LockWaitsTest`, `ResumedCursorTest`, `RandomSchedulesTest` and `SmallDifferencesTest` are tests that are expected to fail.
+Eight of the nine weaker ones were then restored as the table asks. The removed checks of `LockWaitsTest`, `ResumedCursorTest`, `RandomSchedulesTest` and `SmallDifferencesTest` are tests that are expected to fail.
 `HiddenCountsTest` runs both sizes, `ShardMovesTest` has 1.05, and both cases are their originals again. The two rows of `IsolationLevelsTest` stay as they are.
 
-Two tests hung once tables had locks, because one thread drove both connections. Nobody has checked these changes either. The races of `LoneStatementsTest` now run under `ForgetfulKeeper`, with the same assertions.
+Two tests hung once tables had locks, because one thread drove both connections.  The races of `LoneStatementsTest` now run under `ForgetfulKeeper`, with the same assertions.
 Where PostgreSQL's failing `INSERT` meets its `lock_timeout` in `RandomTransactionsTest`, ours gets the same timeout, and may give the same 55P03.
+
+Somebody who wrote none of these then read them. `HiddenCountsTest` lacked its old input, since its box covered no hidden point, and now has it. The other restorations are as asked.
+`LoneStatementsTest` is as strict, though its races no longer meet the real keeper, and `RandomTransactionsTest` is rightly changed.
+
+The same reader checked the changes that release 0.3 had left unreviewed. `ScratchFileTest` and the simulation's repair pass are as strict, and the planted patches plant the same bugs.
+The three judges were weaker, and are tightened. `GroupJoinTest` meets its old floor with 100 queries instead of 60. Seed 941691 cannot be replayed, so `LateDiscardTest` pins its steps, and fails on a planted patch.
+
+## From 1f1b17e1 to 549ef4d2
+
+The verdicts come from reading the diffs, unless a trial is named. No test file was deleted. The tests that are not listed were only added to.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `faults/densefeed/editors.py`, lost locks | A transfer's 40001 is excused while gateways are apart, or when a new keeper logs that it has not heard from all of them. | It is **weaker** in one way, though its times are narrower. A change of keeper now excuses a lost lock even if only a worker was harmed, as a made-up record showed. To restore it, demand the old condition as well: an episode that harms gateways, at that time or in the 60 s before. |
+| `IsolationLevelsTest` | In five tests, every case sends its `INSERT` past all locks. | Four are **weaker**. Cases whose block holds no `ALTER` or `TRUNCATE` of `nests` no longer show that the `INSERT` does not wait. To restore them, send it by `bob.run` in those cases. In a trial beside 15 such blocks, it never failed on a lock timeout of 1 s. |
+| `HiddenOrderTest`, the case `assigned` | It passed from 24a4ecec on. 2242a6f3 took its fix back for speed, and marked it as a known bug. | It is **weaker** than at 24a4ecec, though 1f1b17e1 had no such case. To restore it, mend `limit-in-an-update-follows-places` and remove the mark. |
+| `ReloadsTest`, `TransactionsTest`, `SequencePositionsTest` | Ten statements that would now wait are sent past the locks. | They are rightly changed. The assertions are the same, and `LockWaitsTest` asserts the new waits. |
+| `ScalingLawTest` | Each question has its own limit, and is asked up to three times if it is over it. The seed is fixed at its former default. | It is stricter, since any breach of any size was excused before. It is still loose: 53 questions may need 2 to 15 times the bound, and a cost that only the first asking has goes unseen. |
+| `PlacementBenchmarkTest` | It also runs with 20 workers, and has two new tests of a known bug. | It is stricter. Every limit at 60 workers stays. |
+| `AdmissionTest` | Two tests assert that a queued query is not refused. | They are rightly changed, since they asserted the listed bug `queued-query-is-refused`. The refusal at the door is still asserted. |
+| `LostColumnTest` | It expects 55000 in place of an internal exception. | It is rightly changed. The read must still fail. |
+| `SavepointsTest` | The session ends among 3,000 savepoints of different names, not 1,000 of one name. | It is rightly changed, since it asserted a bug. A new test demands success among 4,000 of one name. |
+| `hostile.sql` | Two broadcasts use `LEFT JOIN`, so that the texts are still the side that is sent. | It is as strict. `SmallHeapsTest` still demands 53200. |
+| `faults/blackbox/past.py`, and expiry in `editors.py` | A short history excuses only a version that is old enough, and fewer faults excuse a loss. | Both are stricter, and have new spoiled records. |
+| `LoadLabelsTest`, `CursorsTest`, `HiddenCountsTest` | A wait is gone, a step is back, and the small case's box covers hidden points again. | They are stricter. |
+| `FaithfulValuesTest`, `HiddenOrderTest`, `LockWaitsTest`, `ResumedCursorTest`, `SmallDifferencesTest` | Seven tests lost `@KnownBug`. | They are stricter, with the same assertions. |
+| `examined_differences.txt`, `.ci/run`, `faults/planted/tests.sh` | Five excuses are gone, CI runs three more checks, and `LateDiscardTest` meets a new planted bug. | They are stricter. |
+| `JoinReordererTest`, `ReprojectionTest`, `CatalogSpaceTest`, `TransactionLocksTest`, `ArchivesAndLaterFilesTest`, `FileLayoutsTest`, `LabelledFilesTest`, `ByteSinkTest`, `Workspace`, `FreePorts`, `FaultyDisk` | They follow signatures, or their fixtures do more. | They are as strict. |
+
+The first two were then restored as the table asks, in a4e198d9 and the commit after it. The third is an [open bug](open-bugs.md).

@@ -251,3 +251,7 @@ These ran on 1f1b17e1. A transfer's 40001 now needs an observed change of the lo
 | the same, with `forget_history()` after the last drop | a day | 9405 | 19 | It **failed** on one 40P01, and on [ten scratch files](bugs/cut-off-worker-keeps-shuffle-files.md). All segments went. |
 
 In the first two 40P01, two attempts of one load had both added rows to a table and then altered it. That is a true cycle of table locks, which that judge does not know. The third was not examined.
+
+The independent check ran on b8a9a624 with seed 9405, 420 s, 21 faults, a day of history, and `forget_history()` after the last drop. P55 held: no file was left, though a worker had been isolated in the last episode.
+It **failed** on P33, with one 40P01, and on nothing else. Two attempts of the load `Owner0-98` began 2 ms apart. Each was to copy rows into a table and then alter it, which is a true cycle of table locks, and only one got 40P01.
+The record does not time single statements, but two sessions that sent the same `COPY` and `ALTER` to a healthy cluster also got exactly one 40P01.

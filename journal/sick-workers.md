@@ -63,5 +63,5 @@ fault ran once, for 10 to 25 s unless it says otherwise; those marked * with 8 m
 Each worker whose disk was given back was `up` within 1.5 s. With two frozen, queries took up to 2.4 s, and loads waited for the thaw. With all five full, scans and joins went on, and groupings and loads failed with 53100.
 With 200 MB left on each, an oversized grouping failed after 5 s and an oversized load after 15 s. No worker was shown as down, and 30 groupings and 30 loads beside them succeeded.
 
-**Still open.** A disk that is slow but answers is left to steering, which does not bound the delay. A device that hangs under a working cache is noticed only by a read that misses or by the probe's sync,
+**Still open.** A disk that is slow but answers is left to steering, unless it [crawls](bugs/slow-disk-is-unbounded.md). A device that hangs under a working cache is noticed only by a read that misses or by the probe's sync,
 within 20 s; until then a load waits its usual grace for that replica. A coordinator's disk is not judged. Nothing was measured above 24 workers.

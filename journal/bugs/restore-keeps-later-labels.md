@@ -16,5 +16,7 @@ Forgetting within the restore's commit lost, since the labels need not fit in on
 A producer that had written both to a restored and to a surviving table has no right number at all. Nothing records where a load's rows were copied, so any rule there either doubles some loads or calls some lost ones stored.
 
 **Test.** `RestoredLabelsTest.testLoadsThatARestoreTookBackCanBeSentAgain` failed without the fix. `testLabelsStayWhereTheirRowsMayLiveOn` guards against the first rule, and `testLostLoadCanBeSentAgainBesideAnotherTable` is expected to fail.
+Their cases are `restore-frees-appended-loads`, `restore-frees-labels-of-living-rows`, `restore-lets-a-producer-load-twice`, `restore-misplaces-a-producer-of-two-tables` and `restored-labels-lose-their-tables`.
+`restore-leaves-a-producer-behind` still shows the open part. `restore-keeps-a-producers-lost-numbers` and `second-restore-leaves-a-producer-ahead` hold only because the restore warns.
 
 **Cost.** Up to four reads of `system.loads` in a restore. Unlabelled loads that committed together with a forgotten one leave that list early.

@@ -8,4 +8,4 @@ The first guess was that 96 MB now only just fitted into a heap of 256 MiB. But 
 A join without an equality or a spatial condition costs `20 * a * b` in one order and `20 * b * a` in the other. These differ in the last bit, and the estimates come from a random sample.
 So the larger table was broadcast by chance, which at full scale would have been 4 billion points. A later root now wins only if it is cheaper by more than rounding.
 
-The cost still counts rows and not bytes, so 1,200 texts of 80 kB are broadcast in preference to 250,000 integers.
+The cost then still counted rows and not bytes, which was [another bug](broadcast-counts-rows-not-bytes.md).
