@@ -15,3 +15,18 @@ It loaded Atlas at scale 0.005 with seed 4177, and saved the join of all 20 mill
 
 Saving a join takes 2.6 times as long, because [its rows are sorted](bugs/load-order-reveals-hidden-places.md). The new locks and snapshots cost this feed less than the runs differ. No request failed, and no checked answer or write was wrong.
 The first run of release 0.3 waited most for its host's processors. The mix's rate was not recorded, and the feed was not driven to its limit, so a lower ceiling at the gateways would not show here.
+
+## After every INSERT took a table lock
+
+5756d7e3 ran by turns with release 0.3 on the same kind of machine and cluster, with seed 5309. The mix ran for 15 s after 12 s of warming, and Peak for 20 s.
+
+| | release 0.3 | 5756d7e3 |
+|---|--:|--:|
+| the bulk load, in seconds | 35, 22, 23 | 25, 24, 25 |
+| the mix, in queries a second | 1,366, 1,808, 1,860 | 1,640, 1,859, 1,814 |
+| Peak: the p99 of a viewport, in ms | 169, 74, 61 | 92, 63, 49 |
+| of the other queries | 233, 190, 192 | 194, 190, 174 |
+| of the feed's loads | 909, 510, 668 | 698, 648, 504 |
+| of corrections | 741, 356, 583 | 494, 474, 354 |
+
+The first run of release 0.3 again waited most for its host. Without it, the load takes about a tenth longer, and the rest differs less than the runs do. No request failed, and no checked answer or write was wrong.

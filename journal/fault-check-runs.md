@@ -255,3 +255,5 @@ In the first two 40P01, two attempts of one load had both added rows to a table 
 The independent check ran on b8a9a624 with seed 9405, 420 s, 21 faults, a day of history, and `forget_history()` after the last drop. P55 held: no file was left, though a worker had been isolated in the last episode.
 It **failed** on P33, with one 40P01, and on nothing else. Two attempts of the load `Owner0-98` began 2 ms apart. Each was to copy rows into a table and then alter it, which is a true cycle of table locks, and only one got 40P01.
 The record does not time single statements, but two sessions that sent the same `COPY` and `ALTER` to a healthy cluster also got exactly one 40P01.
+
+`faults/feed --editors` passed on 3c4eb43b with seed 310901, five workers and eight episodes: kills, pauses and a cut of gateways, a killed worker and leader, a wiped disk, and the death of all nodes.

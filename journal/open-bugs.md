@@ -18,6 +18,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
 | `nested-exists-differs-after-a-wait`, `merge-with-a-subquery-runs-again-whole` | After a lock wait, these take other rows than PostgreSQL does. | [The plain forms are mended](bugs/waiter-accepts-a-new-partner.md). |
+| `console-map-omits-projected-rows-near-the-date-line`, `console-map-omits-eastern-longitudes-of-an-added-system` | The console's map [leaves rows out](bugs/console-map-omits-more-rows.md) without a notice. | Nothing yet. |
 | `default-regclass-follows-the-name` | A `regclass` constant in a default, and by reading in a check, follows the name. | Nothing yet. Views, functions and policies are bound. |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
 | `earlier-view-reads-a-later-catalog` | A restored view of 0.1 over a table `pg_indexes` reads the catalog of that name. | Nothing yet. |
@@ -36,6 +37,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 ## With a case that CI does not run
 
 - `huge-row-of-0.3-stops-a-backup` needs release 0.3. A row of 230 MiB still fails on a heap of 1 GiB, after three attempts to save copies.
+- `console-map-is-emptied-by-an-empty-shape` depends on which row comes first. Under a policy, an empty shape can [give the map a wrong system](bugs/console-map-omits-more-rows.md).
 - `limit-in-a-change-reads-everything` depends on timing. A `LIMIT` in `CREATE TABLE AS` or `INSERT` computes its whole input, because it must not pick rows by their places.
 
 ## Without a test
@@ -62,6 +64,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 **Failures and broken promises**
 
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
+- `system.queries` once lacked another gateway's queries, which failed `SystemTablesTest` on a loaded machine. By reading, `CachedClusterDirectory.liveGateways` waits only 200 ms for the members, and then takes its last list, which starts empty.
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - Schemas, functions and grants take no locks, so their changes get 40001 where PostgreSQL waits. A second change of type right behind a first gives a waiting `RETURNING` 0A000.
 - Behind a transaction pooler, one client's failed `COMMIT` is repeated to another's.
