@@ -63,6 +63,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Failures and broken promises**
 
+- A feed now stands still behind an open `TRUNCATE`, where 0.3 let it append (`feed-waits-for-a-reload`). A program that drives both from one thread hangs, and [two saved fault cases do](bugs/lone-insert-fails-an-open-alter.md).
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - `system.queries` once lacked another gateway's queries, which failed `SystemTablesTest` on a loaded machine. By reading, `CachedClusterDirectory.liveGateways` waits only 200 ms for the members, and then takes its last list, which starts empty.
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
