@@ -16,4 +16,4 @@ All the internal errors were [one bug](bugs/index-after-a-dropped-column-breaks-
 | 8 | `constraints` (2), `copy2` (2), `returning` (2), `identity`, `sequence` | A stored value moves its sequence past it. |
 | 3 | `sequence` | By reading, calls before them met the internal error, and so moved only PostgreSQL's sequence. |
 | 2 | `prepare`, `sequence` | There is no database `postgres`, and `log_cnt` means nothing here. |
-| 1 | `regproc` | `to_regtype` ignores a missing schema. This is the open bug `to-regtype-ignores-the-schema`. |
+| 1 | `regproc` | `to_regtype` ignored a missing schema, which [has been mended](bugs/to-regtype-ignores-the-schema.md). |

@@ -7,7 +7,7 @@
 | difference | fix |
 |---|---|
 | Two windows of one name, a window that overrides its model, and a percentile with two orders were answered. | `LaterRefusals` refuses them in a client's statement, but not in stored or restored SQL. |
-| `random()` was drawn for each pair of a join if it came through a function, a derived table or a term with a subquery. | `VolatileTerms` follows it there. It does not yet follow it into a view or a `WITH` query. |
+| `random()` was drawn for each pair of a join if it came through a function, a derived table or a term with a subquery. | `VolatileTerms` follows it there. Views and `WITH` queries [came later](sample-of-a-view-draws-for-pairs.md). |
 | `pg_restore --clean` failed at `DROP EXTENSION`. | That has no effect, like `CREATE EXTENSION`. With `CASCADE` it is refused. |
 | `jsonb` had no subscripts. | They can be read. |
 | `\dconfig` failed. | `pg_settings` has two more columns, and `current_setting` takes a computed name. `\dconfig+` still fails. |

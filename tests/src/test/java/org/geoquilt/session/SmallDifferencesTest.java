@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -237,20 +238,35 @@ class SmallDifferencesTest {
   }
 
   @Test
-  @KnownBug(name = "to-regtype-ignores-the-schema", failsWith = "is no type")
   void testTypeInAMissingSchemaIsNotFound() throws SQLException {
     assertThat(sql.run("SELECT to_regtype('nowhere.int4') IS NULL"))
         .as("is no type")
         .containsExactly("t");
+    assertThat(sql.run("SELECT to_regtype('pg_catalog.int4'), to_regtype('public.geometry[]')"))
+        .containsExactly("integer|geometry[]");
+    assertThat(sql.failure("SELECT 'nowhere.int4'::regtype")).isEqualTo("3F000");
   }
 
   @Test
-  @KnownBug(name = "sample-of-a-view-draws-for-pairs", failsWith = "all or no partners")
   void testVolatileConditionOverAViewIsAskedOnceForEachRowOfItsSide() throws SQLException {
     sql.run(
         "CREATE TEMP VIEW pairs AS SELECT a.id, a.share FROM plots a JOIN plots b ON a.id % 2 = b.id % 2");
     assertThat(sql.run("SELECT count(*) FROM pairs WHERE random() < share GROUP BY id"))
         .as("all or no partners")
         .containsOnly("30");
+    String join = "SELECT a.id, a.share FROM plots a JOIN plots b ON a.id % 2 = b.id % 2";
+    for (String sample :
+        List.of(
+            "SELECT count(*) FROM (SELECT id, share / 1 AS s FROM pairs) p WHERE random() < s GROUP BY id",
+            "SELECT count(*) FROM pairs p JOIN plots c USING (id) WHERE random() < p.share GROUP BY id",
+            "WITH p AS (" + join + ") SELECT count(*) FROM p WHERE random() < share GROUP BY id")) {
+      assertThat(sql.run(sample)).as(sample).containsOnly("30");
+    }
+    assertThat(
+            sql.run(
+                "WITH p AS MATERIALIZED ("
+                    + join
+                    + ") SELECT count(*) < 30 FROM p WHERE random() < share GROUP BY id"))
+        .contains("t");
   }
 }

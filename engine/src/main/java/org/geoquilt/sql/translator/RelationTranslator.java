@@ -261,7 +261,8 @@ public record RelationTranslator(
   /** A lateral relation may fail for a row that WHERE drops, so it is never given one. */
   private OrderedPlan where(RelNode from, List<RexNode> terms, boolean ordered) {
     List<RexNode> remaining = new ArrayList<>(terms);
-    RelNode sampled = new VolatileTerms(bindings).fromWhere(from, remaining);
+    VolatileTerms samples = new VolatileTerms(bindings);
+    RelNode sampled = samples.fromWhere(from, remaining);
     OrderedPlan input =
         typed(
             sampled instanceof LogicalJoin join
@@ -271,7 +272,9 @@ public record RelationTranslator(
     bindings.recheckMarks().ifPresent(marks -> marks.noteWhere(terms, input.plan()));
     RowScope row = RowScope.over(input.plan(), captured);
     new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(remaining, "WHERE");
-    return OrderedPlan.project(row.plan(), input.columns(), input.order());
+    boolean merged = captured.isEmpty() && samples.isMergedQuery(from);
+    return OrderedPlan.project(
+        merged ? SamplePushdown.apply(row.plan()) : row.plan(), input.columns(), input.order());
   }
 
   private OrderedPlan table(TableScan scan, boolean ordered) {

@@ -8,6 +8,7 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rel.logical.LogicalProject;
@@ -23,7 +24,7 @@ import org.geoquilt.sql.tree.CallMeaning;
  */
 record VolatileTerms(Bindings bindings) {
   /** The calls that change the session have rules of their own. */
-  private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
+  static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
 
   /** Takes such terms out of a WHERE, and returns its FROM with them as filters within. */
   RelNode fromWhere(RelNode from, List<RexNode> terms) {
@@ -34,7 +35,7 @@ record VolatileTerms(Bindings bindings) {
         terms.stream()
             .filter(term -> showsJoin(from) && draws(term) && !InputFinder.bits(term).isEmpty())
             .toList();
-    if (moved.isEmpty()) {
+    if (moved.isEmpty() || isMergedQuery(from)) {
       return from;
     }
     terms.removeAll(moved);
@@ -44,10 +45,25 @@ record VolatileTerms(Bindings bindings) {
     return from.copy(from.getTraitSet(), List.of(JoinTranslator.filter(from.getInput(0), below)));
   }
 
-  /** Whether it is a join, or a derived table of one that PostgreSQL merges into its user. */
+  /**
+   * Returns whether it is a view, or a WITH query of one use, which PostgreSQL merges into its
+   * user. Only its plan shows its joins, so {@link SamplePushdown} takes the terms on from there.
+   */
+  boolean isMergedQuery(RelNode node) {
+    return switch (node) {
+      case TableScan scan -> bindings.view(RelationTranslator.nameOf(scan)).isPresent();
+      case LogicalFilter mark ->
+          OpaqueCalls.meaning(mark.getCondition()) instanceof CallMeaning.WithUse use
+              && !use.usedAgain().getAsBoolean();
+      default -> false;
+    };
+  }
+
+  /** Whether it may be a join, or a derived table of one that PostgreSQL merges into its user. */
   private boolean showsJoin(RelNode node) {
     return switch (node) {
       case LogicalJoin _ -> true;
+      case RelNode merged when isMergedQuery(merged) -> true;
       case LogicalProject list ->
           showsJoin(list.getInput())
               && !RelationTranslator.selectsSets(list)

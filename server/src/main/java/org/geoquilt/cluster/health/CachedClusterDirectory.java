@@ -21,7 +21,10 @@ import org.geoquilt.tiling.Layout;
  */
 public final class CachedClusterDirectory implements ClusterDirectory {
   private static final Duration LAYOUT_WAIT = Duration.ofSeconds(1);
-  private static final Duration MEMBERS_WAIT = Duration.ofMillis(200);
+  private static final Duration WORKERS_WAIT = Duration.ofMillis(200);
+
+  /** A gateway that is left out is missing from answers, where a worker only gets no tasks. */
+  private static final Duration GATEWAYS_WAIT = Duration.ofSeconds(2);
 
   /** There is no older one to go by, and all of a large cluster's workers read it at once. */
   private static final Duration FIRST_LAYOUT_WAIT = Duration.ofSeconds(60);
@@ -110,18 +113,18 @@ public final class CachedClusterDirectory implements ClusterDirectory {
 
   @Override
   public Set<String> liveWorkers() {
-    return readsMembers ? live(Member.Role.WORKER) : layout().workers();
+    return readsMembers ? live(Member.Role.WORKER, WORKERS_WAIT) : layout().workers();
   }
 
   @Override
   public Set<String> liveGateways() {
-    return live(Member.Role.GATEWAY);
+    return live(Member.Role.GATEWAY, GATEWAYS_WAIT);
   }
 
-  private Set<String> live(Member.Role role) {
+  private Set<String> live(Member.Role role, Duration patience) {
     Optional<List<Member>> current = catalog.members().cached();
     current.ifPresent(all -> members.value = all);
-    return current.orElseGet(() -> members.within(MEMBERS_WAIT)).stream()
+    return current.orElseGet(() -> members.within(patience)).stream()
         .filter(member -> member.up() && member.role() == role)
         .map(Member::name)
         .collect(Collectors.toSet());

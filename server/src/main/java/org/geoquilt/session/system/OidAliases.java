@@ -3,6 +3,7 @@ package org.geoquilt.session.system;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.NamedOid;
@@ -14,6 +15,7 @@ import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
 import org.geoquilt.sql.lexer.Lexer;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.TypeName;
 
@@ -39,13 +41,26 @@ record OidAliases(SystemCatalog database) {
   }
 
   Expr regtype(Expr given) {
-    return cast(given, Type.REGTYPE, types(), name -> typeName(name).resolve().oid());
+    return cast(given, Type.REGTYPE, types(), this::requireType);
+  }
+
+  private long requireType(String name) {
+    schemaOfType(name).map(Quoting::name).ifPresent(this::requireSchema);
+    return typeName(name).resolve().oid();
+  }
+
+  private static Optional<String> schemaOfType(String text) {
+    Tokens tokens = new Tokens(Lexer.tokens(text));
+    Token first = tokens.next();
+    return tokens.at(".") ? Optional.of(first.text()) : Optional.empty();
   }
 
   /** The result is NULL for a name that is no type's. */
   Expr toRegtype(Expr given) {
     Expr name = Expressions.coerce(given, Type.TEXT);
-    return name instanceof Constant(String text, Type _) && typeName(text).exists()
+    return name instanceof Constant(String text, Type _)
+            && typeName(text).exists()
+            && schemaOfType(text).map(database.schemas()::containsKey).orElse(true)
         ? regtype(name)
         : named(spelled(name, types()), Type.REGTYPE, types());
   }
