@@ -18,7 +18,7 @@
 
 **Readers take none.** Their snapshots keep a dropped table readable, so nobody need wait for an analyst. Grants and policies take none either: a `REVOKE` must not wait for the user whom it is meant to stop.
 
-**`TRUNCATE` takes this lock in place of that on all rows.** It now waits for open loads too, and removes their rows, as in PostgreSQL.
+**`TRUNCATE` takes this lock in place of that on all rows.** It now waits for open loads too, and removes their rows, as in PostgreSQL. Only [a lone `INSERT` passes it](bugs/feed-waits-for-a-reload.md).
 
 ## Traps
 

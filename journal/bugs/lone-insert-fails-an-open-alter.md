@@ -13,7 +13,6 @@ Judging whether a copy is whole [had lost before](partial-copy-excuses-a-reload.
 
 **Tests.** In `LockWaitsTest`, `testBlockThatEmptiesATableTwiceCommitsBesideALoad`, `testDefinitionWaitsForAnInsertOutsideABlock` and two new runs of `testWritersAndDefinitionsWaitForEachOther` failed without the fix.
 
-**Cost.** A feed stands still while a block that has altered or truncated its table is open. Such a statement calls every gateway, and again twice a second until its transaction ends.
+**Cost.** A feed stands still while a block that has altered its table is open. Such a statement calls every gateway, and again twice a second until its transaction ends.
 
-**What it broke (open).** The saved cases `purge-evicts-a-sound-worker` and `move-loses-a-snapshot-of-a-truncated-table` append beside an open `TRUNCATE`, from one thread, as release 0.3 allowed.
-Both held before this fix, and now wait for ever. A plain reload kept the appended rows, so it gains nothing from the wait. A lone `INSERT` should probably pass a `TRUNCATE` again, and wait only for changes that it would make fail.
+**What it broke.** At first [a feed also waited for a reload](feed-waits-for-a-reload.md).

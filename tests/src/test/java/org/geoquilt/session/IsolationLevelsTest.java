@@ -48,11 +48,11 @@ class IsolationLevelsTest {
     CLUSTER.close();
   }
 
-  /** A load must not wait, unless the other block still has the table altered or truncated. */
+  /** A load must not wait, unless the block still has the table altered, or copied and emptied. */
   private void loadBeside(String block, String load) throws SQLException {
     if (block
         .replaceAll("SAVEPOINT s.*ROLLBACK TO s", "")
-        .matches(".*(ALTER TABLE|TRUNCATE) nests.*")) {
+        .matches(".*(ALTER TABLE|AS TABLE nests; TRUNCATE) nests.*")) {
       ForgetfulKeeper.runPastLocks(CLUSTER, bob, load);
     } else {
       bob.run("SET lock_timeout = '30s'");

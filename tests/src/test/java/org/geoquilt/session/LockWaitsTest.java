@@ -473,7 +473,8 @@ class LockWaitsTest {
         "ALTER TABLE plain RENAME TO large; CREATE TABLE plain (id int, n int)"
             + " # BEGIN; INSERT INTO plain VALUES (3, 3); COMMIT # ok # 3|3",
         "ALTER TABLE plain ALTER n TYPE bigint USING 2 * n # INSERT INTO plain VALUES (3, 3) # ok # 1|2 2|4 3|3",
-        "TRUNCATE plain # INSERT INTO plain VALUES (3, 3) # ok # 3|3",
+        "TRUNCATE plain # BEGIN; INSERT INTO plain VALUES (3, 3); COMMIT # ok # 3|3",
+        "TRUNCATE plain; ALTER TABLE plain ALTER n TYPE bigint # INSERT INTO plain VALUES (3, 3) # ok # 3|3",
         "DROP TABLE t # DELETE FROM t # 42P01 # 1|1 2|2"
       })
   void testWritersAndDefinitionsWaitForEachOther(
@@ -493,6 +494,27 @@ class LockWaitsTest {
     ann.run("INSERT INTO large TABLE plain; " + emptying + "; COMMIT");
     waiting.get();
     assertThat(rowsOf("large") + " / " + rowsOf("plain")).isEqualTo("1|1 2|2 / 3|3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "plain"})
+  void testInsertOutsideABlockPassesAReload(String table) throws SQLException {
+    ann.run("BEGIN; TRUNCATE @ RESTART IDENTITY; INSERT INTO @ VALUES (1, 7)".replace("@", table));
+    bob.run("SET lock_timeout = '5s'");
+    bob.run("INSERT INTO " + table + " VALUES (3, 3)");
+    assertThat(bob.run("INSERT INTO " + table + " VALUES (4, 4) RETURNING n")).containsExactly("4");
+    ann.run("INSERT INTO " + table + " VALUES (5, 5); COMMIT");
+    assertThat(rowsOf(table)).isEqualTo("1|7 3|3 4|4 5|5");
+  }
+
+  @Test
+  void testInsertOutsideABlockWaitsForAReloadThatRestartsItsSequence() throws Exception {
+    ann.run("CREATE TABLE large (id serial, n int); INSERT INTO large (n) VALUES (0)");
+    ann.run("BEGIN; TRUNCATE large RESTART IDENTITY");
+    Future<?> waiting = startWaiting(bob, "INSERT INTO large (n) VALUES (7)", 1);
+    ann.run("INSERT INTO large (n) VALUES (5); COMMIT");
+    waiting.get();
+    assertThat(rowsOf("large")).isEqualTo("1|5 2|7");
   }
 
   /** The INSERT is kept open by a later statement of its message, which waits for a row. */

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A load waits for a block that has altered or truncated its table, so the block never touches the
- * load's rows. If that lock is lost, the load commits at once, and the block must fail instead.
+ * A block that has altered or truncated a table never touches the rows of a later load. If the load
+ * passes the truncation, or the lock is lost, it commits at once, and the block must fail instead.
  */
 class ReloadsTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
@@ -69,7 +69,11 @@ class ReloadsTest {
   void testBlockDoesNotChangeRowsThatCameAfterItTookTheTable(String before, String after)
       throws SQLException {
     ann.run("BEGIN; " + before + "; INSERT INTO wells VALUES (2)");
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO wells VALUES (7)");
+    if (before.startsWith("TRUNCATE")) {
+      bob.run("INSERT INTO wells VALUES (7)");
+    } else {
+      ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO wells VALUES (7)");
+    }
 
     assertThatThrownBy(() -> ann.run(after + "; COMMIT"))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
@@ -79,7 +83,7 @@ class ReloadsTest {
   @Test
   void testBlockThatOnlyAppendsAfterwardsCommitsBesideTheLoad() throws SQLException {
     ann.run("BEGIN; TRUNCATE wells; INSERT INTO wells VALUES (2); UPDATE wells SET depth = 3");
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO wells VALUES (7)");
+    bob.run("INSERT INTO wells VALUES (7)");
     ann.run("INSERT INTO wells VALUES (4); COMMIT");
 
     assertThat(bob.run(DEPTHS)).containsExactly("3", "4", "7");

@@ -122,7 +122,7 @@ class TransactionsTest {
   @Tag("slow")
   void aTruncationSparesLaterAppendsThoughTheTableIsDueForCompaction() throws SQLException {
     ann.run("BEGIN; TRUNCATE plots; INSERT INTO plots VALUES (5, NULL)");
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO plots VALUES (3, NULL)");
+    bob.run("INSERT INTO plots VALUES (3, NULL)");
     bob.run("CREATE TABLE copies AS SELECT * FROM plots");
     bob.run("INSERT INTO copies VALUES (4, NULL)");
     LayerWatch.awaitOneLayer(CLUSTER, "copies");
@@ -139,7 +139,7 @@ class TransactionsTest {
     ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE copies (id int)");
     LayerWatch.awaitOneLayer(CLUSTER, "plots");
     ann.run("TRUNCATE plots");
-    ForgetfulKeeper.runPastLocks(CLUSTER, bob, "INSERT INTO plots VALUES (4, NULL)");
+    bob.run("INSERT INTO plots VALUES (4, NULL)");
 
     ann.run("COMMIT");
 

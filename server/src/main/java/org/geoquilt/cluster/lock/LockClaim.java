@@ -33,6 +33,11 @@ public record LockClaim(LockSpace space, long[] items, boolean whole) {
     return new LockClaim(new LockSpace(oid, LockSpace.Kind.TABLE), new long[0], exclusive);
   }
 
+  /** An INSERT outside a block shares this in place of the table, so that it passes a reload. */
+  public static LockClaim ofAppends(long oid, boolean exclusive) {
+    return new LockClaim(new LockSpace(oid, LockSpace.Kind.APPENDS), new long[0], exclusive);
+  }
+
   boolean isShared() {
     return space.isOfTable() && !whole;
   }

@@ -97,7 +97,7 @@ public final class TransactionLocks implements AutoCloseable {
       service.contend(
           id,
           claims.stream()
-              .filter(claim -> claim.space().isOfTable() && claim.whole())
+              .filter(claim -> claim.space().kind() == LockSpace.Kind.APPENDS && claim.whole())
               .map(claim -> claim.space().table())
               .toList());
       LockOutcome.Grant grant = await(claims, snapshot, checkpoint);
@@ -114,11 +114,11 @@ public final class TransactionLocks implements AutoCloseable {
   }
 
   /**
-   * Takes a table's shared lock if that needs no call to the keeper; {@link #covers} then tells. No
-   * lock may be unsettled.
+   * Shares a table's {@linkplain LockClaim#ofAppends appends} if that needs no call to the keeper;
+   * {@link #covers} then tells. No lock may be unsettled.
    */
   public void shareByFastPath(long table) {
-    LockClaim claim = LockClaim.ofTable(table, false);
+    LockClaim claim = LockClaim.ofAppends(table, false);
     if (!covers(claim) && service.tryShare(this, table, () -> record(next, List.of(claim)))) {
       next++;
       unsettledFrom = next;
@@ -126,7 +126,7 @@ public final class TransactionLocks implements AutoCloseable {
     }
   }
 
-  /** Whether some transaction may hold the table alone, or want to. It calls nobody. */
+  /** Whether some transaction may hold up the table's appends, or want to. It calls nobody. */
   public boolean isContended(long table) {
     return service.isContended(table);
   }

@@ -51,11 +51,12 @@ public final class ChangeExecution {
     this.statement = statement;
     this.checkpoint = checkpoint;
     load = DmlStatements.loadFor(context, verb(statement), statement.table());
-    // A lone INSERT is the usual load of a feed, which must not depend on the keeper of locks.
+    TableLocks tableLocks = new TableLocks(context, checkpoint);
     if (!inBlock && statement.withoutReturning() instanceof Statement.Insert) {
-      context.transaction().locks().shareByFastPath(context.writable(statement.table()).oid());
+      tableLocks.shareAppends(statement.table());
+    } else {
+      tableLocks.share(statement.table());
     }
-    new TableLocks(context, checkpoint).share(statement.table());
     table = DmlStatements.target(context, statement.table());
     locks = new StatementLocks(context, load, checkpoint);
   }

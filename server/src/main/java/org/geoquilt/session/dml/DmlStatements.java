@@ -55,7 +55,9 @@ public final class DmlStatements {
             name -> truncated(name).id(),
             () ->
                 tableLocks()
-                    .exclude(() -> truncate.tables().stream().map(this::truncated).toList()));
+                    .exclude(
+                        () -> truncate.tables().stream().map(this::truncated).toList(),
+                        table -> isFailedByAppends(truncate, table)));
     if (truncate.restart()) {
       Load load = context.transaction().load("TRUNCATE");
       for (TableName name : truncate.tables()) {
@@ -67,6 +69,16 @@ public final class DmlStatements {
       }
     }
     return new StatementResult.Done("TRUNCATE TABLE");
+  }
+
+  /**
+   * A plain truncation spares the rows that others append. But they may take numbers that a restart
+   * is to give again, and a block that moves the table's rows elsewhere may go on doing so.
+   */
+  private boolean isFailedByAppends(Statement.Truncate truncate, Table table) {
+    return context.transaction().guards().hasCopied(table)
+        || (truncate.restart()
+            && !context.snapshot().namespace().sequencesOwnedBy(table.oid()).isEmpty());
   }
 
   private Table truncated(TableName name) {

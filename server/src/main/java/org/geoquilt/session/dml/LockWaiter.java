@@ -22,9 +22,7 @@ record LockWaiter(StatementContext context, Runnable checkpoint) {
     Snapshot base = context.transaction().base();
     LockSpace space = claim.space();
     Optional<Table> committed =
-        space.kind() == LockSpace.Kind.TABLE
-            ? base.namespace().table(space.table())
-            : base.table(space.table());
+        space.isOfTable() ? base.namespace().table(space.table()) : base.table(space.table());
     return committed.filter(table -> !base.namespace().isTemporary(table)).isPresent();
   }
 

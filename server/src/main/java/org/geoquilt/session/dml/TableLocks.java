@@ -2,7 +2,9 @@ package org.geoquilt.session.dml;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.LockClaim;
@@ -20,17 +22,26 @@ import org.geoquilt.sql.tree.TableName;
 public record TableLocks(StatementContext context, Runnable checkpoint) {
   /** Waits until no other transaction has altered, dropped or emptied the table of this name. */
   void share(TableName name) {
-    lock(() -> List.of(context.writable(name)), false);
+    lock(() -> Stream.of(LockClaim.ofTable(context.writable(name).oid(), false)), false);
   }
 
-  /** Waits in the same way if there is such a table, but keeps no lock, and so needs no right. */
+  /**
+   * Takes the lock of an INSERT outside a block. That is the usual load of a feed, which must
+   * neither depend on the keeper of locks nor stand still during a reload.
+   */
+  void shareAppends(TableName name) {
+    context.transaction().locks().shareByFastPath(context.writable(name).oid());
+    lock(() -> Stream.of(LockClaim.ofAppends(context.writable(name).oid(), false)), false);
+  }
+
+  /** Waits as that does if there is such a table, but keeps no lock, and so needs no right. */
   public void awaitDefinition(TableName name) {
     TransactionLocks locks = context.transaction().locks();
     Optional<Long> table = context.names().find(name).map(Relation::oid).filter(locks::isContended);
     if (table.isPresent()) {
       LockOutcome.Grant _ =
           new LockWaiter(context, checkpoint)
-              .acquire(List.of(), List.of(LockClaim.ofTable(table.get(), false)));
+              .acquire(List.of(), List.of(LockClaim.ofAppends(table.get(), false)));
       locks.settle();
     }
   }
@@ -41,17 +52,31 @@ public record TableLocks(StatementContext context, Runnable checkpoint) {
    * @param tables finds them, and checks the statement's rights. It is asked again after a wait
    */
   public void exclude(Supplier<List<Table>> tables) {
-    lock(tables, true);
+    exclude(tables, _ -> true);
+  }
+
+  /** Does the same, but lets an INSERT outside a block pass unless its table is one of these. */
+  void exclude(Supplier<List<Table>> tables, Predicate<Table> stopsAppends) {
+    lock(
+        () -> tables.get().stream().flatMap(table -> exclusive(table, stopsAppends.test(table))),
+        true);
+  }
+
+  private static Stream<LockClaim> exclusive(Table table, boolean stopsAppends) {
+    LockClaim writers = LockClaim.ofTable(table.oid(), true);
+    return stopsAppends
+        ? Stream.of(writers, LockClaim.ofAppends(table.oid(), true))
+        : Stream.of(writers);
   }
 
   /** After a wait, a name may mean another table, which is then locked too. */
-  private void lock(Supplier<List<Table>> tables, boolean exclusive) {
+  private void lock(Supplier<Stream<LockClaim>> wanted, boolean exclusive) {
     Transaction transaction = context.transaction();
     LockWaiter waiter = new LockWaiter(context, checkpoint);
     while (true) {
       List<LockClaim> claims =
-          tables.get().stream()
-              .map(table -> LockClaim.ofTable(table.oid(), exclusive))
+          wanted
+              .get()
               .filter(claim -> waiter.isContested(claim) && !transaction.locks().covers(claim))
               .toList();
       if (claims.isEmpty()) {

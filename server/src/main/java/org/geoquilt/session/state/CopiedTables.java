@@ -44,6 +44,10 @@ final class CopiedTables {
     sources.putIfAbsent(source.id(), source);
   }
 
+  boolean hasCopyOf(Table table) {
+    return sources.values().stream().anyMatch(source -> source.oid() == table.oid());
+  }
+
   void noteAltered(Table committed) {
     altered.add(committed.id());
     exclusive.putIfAbsent(committed.id(), committed);

@@ -27,6 +27,10 @@ public final class TableGuards {
     snapshots.current().table(table).ifPresent(copied::noteCopy);
   }
 
+  public boolean hasCopied(Table table) {
+    return copied.hasCopyOf(table);
+  }
+
   public void noteReadOf(long table) {
     snapshots.current().table(table).ifPresent(copied::noteRead);
   }
