@@ -8,8 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -18,27 +17,17 @@ import org.junit.jupiter.api.Test;
 /** Functions whose result PostGIS leaves open give one result under every plan and layout. */
 @Tag("slow")
 class SeededFunctionsTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() {
     cluster = new TestCluster(4);
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   private static final List<String> QUERIES =

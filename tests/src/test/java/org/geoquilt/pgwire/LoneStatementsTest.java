@@ -8,8 +8,8 @@ import java.util.List;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * transaction commits between the statement and its commit.
  */
 class LoneStatementsTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
 
   private BareClient ann;
   private SqlClient bob;
@@ -42,11 +42,6 @@ class LoneStatementsTest {
   void disconnect() throws SQLException {
     ann.close();
     bob.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   /** Returns the errors of the lone statement's commit. */

@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,13 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The parts of an upsert, a MERGE or a change with RETURNING are one statement. */
 class CompoundChangesTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String DRAWN = "WITH b AS (SELECT nextval('s') AS n) ";
   private static final String BASIN =
       "WITH RECURSIVE b AS (SELECT id FROM t WHERE id = 1"
           + " UNION ALL SELECT t.id FROM t JOIN b ON t.id = b.id + 1) ";
 
-  private SqlClient ann;
+  @AutoClose private SqlClient ann;
 
   @BeforeEach
   void connect() throws SQLException {
@@ -30,16 +29,6 @@ class CompoundChangesTest {
         DROP TABLE IF EXISTS t, u; DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s;
         CREATE TABLE t (id int PRIMARY KEY, batch bigint); INSERT INTO t VALUES (1, 0), (2, 0)
         """);
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   @ParameterizedTest

@@ -11,8 +11,7 @@ import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two changes of one definition, or of an object and of what it uses, are never merged. */
 class DefinitionConflictsTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String POLICY =
       "CREATE POLICY open ON dens USING (zone IN (SELECT zone FROM zones))";
 
-  private SqlClient ann;
-  private SqlClient bob;
+  @AutoClose private SqlClient ann;
+  @AutoClose private SqlClient bob;
 
   @BeforeEach
   void connect() throws SQLException {
@@ -41,17 +40,6 @@ class DefinitionConflictsTest {
         CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql RETURN 1
         """);
     ann.run("ALTER TABLE staged ADD year bigint DEFAULT 2026");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-    bob.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   private void assertConflicts(String sql) {

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** ST_EstimatedExtent, which must tell nothing of rows that its caller cannot read. */
 class EstimatedExtentTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() throws SQLException {
@@ -25,19 +24,9 @@ class EstimatedExtentTest {
     }
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   private void create(String table) throws SQLException {

@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,27 +12,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An imported snapshot never turns a temporary table's name into a lasting one's, or back. */
 class ImportedSnapshotNamesTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
 
-  private SqlClient exporter;
-  private SqlClient importer;
+  @AutoClose private SqlClient exporter;
+  @AutoClose private SqlClient importer;
 
   @BeforeEach
   void connect() throws SQLException {
     exporter = new SqlClient(CLUSTER.connect());
     importer = new SqlClient(CLUSTER.connect());
     exporter.run("DROP TABLE IF EXISTS results; CREATE TABLE results AS SELECT 1 AS id");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    exporter.close();
-    importer.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   /** Exports a snapshot, and returns the statements that import it. */

@@ -4,31 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Keys are checked by the table as the transaction has defined it, and not as it is committed. */
 class KeysOfAlteredTablesTest {
-  private static final TestCluster CLUSTER = new TestCluster(2);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(2);
 
-  private SqlClient ann;
+  @AutoClose private SqlClient ann;
 
   @BeforeEach
   void connect() throws SQLException {
     ann = new SqlClient(CLUSTER.connect());
     ann.run("DROP TABLE IF EXISTS t, old; CREATE TABLE t AS SELECT generate_series(1, 1000) AS id");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   @Test

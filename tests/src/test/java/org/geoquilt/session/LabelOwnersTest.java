@@ -14,8 +14,7 @@ import org.geoquilt.client.Workspace;
 import org.geoquilt.client.backup.Backup;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,13 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The error 23G01 tells a user only that this user's own load of rows has committed. */
 class LabelOwnersTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String COMMITTED = "23G01";
   private static final String TAKEN = "42710";
 
   private final String name = UUID.randomUUID().toString();
-  private SqlClient ann;
-  private SqlClient bob;
+  @AutoClose private SqlClient ann;
+  @AutoClose private SqlClient bob;
 
   @BeforeAll
   static void createUsers() throws SQLException {
@@ -47,17 +46,6 @@ class LabelOwnersTest {
     ann = logIn(CLUSTER, "ann");
     bob = logIn(CLUSTER, "bob");
     ann.run("DROP TABLE IF EXISTS t, made CASCADE; CREATE TABLE t (n int)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-    bob.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   private static SqlClient logIn(TestCluster cluster, String user) throws SQLException {

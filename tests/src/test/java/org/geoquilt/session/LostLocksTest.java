@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,13 +14,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Validation alone keeps keys unique and upserts right, when no lock protects them. */
 class LostLocksTest {
-  private static final TestCluster CLUSTER = new TestCluster(2);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(2);
   private static final String UPSERT = "INSERT INTO t VALUES (1, 'wanted') ON CONFLICT (id) ";
   private static final String IF_CHANGED =
       "DO UPDATE SET v = excluded.v WHERE t.v IS DISTINCT FROM excluded.v";
 
-  private SqlClient ann;
-  private SqlClient bob;
+  @AutoClose private SqlClient ann;
+  @AutoClose private SqlClient bob;
 
   @BeforeEach
   void connect() throws SQLException {
@@ -34,17 +33,6 @@ class LostLocksTest {
         CREATE TABLE t (id int PRIMARY KEY, v text UNIQUE);
         INSERT INTO t VALUES (1, 'wanted'), (2, 'second')
         """);
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-    bob.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   @ParameterizedTest

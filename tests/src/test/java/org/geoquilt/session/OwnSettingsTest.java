@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,27 +13,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The parameters that an application names, and the one that changes how strings are read. */
 class OwnSettingsTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() {
     cluster = new TestCluster(1);
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   @ParameterizedTest

@@ -7,8 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the literals and parameters of a prepared statement mean. */
 class PreparedValuesTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() throws SQLException {
@@ -33,19 +32,9 @@ class PreparedValuesTest {
     }
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   @Test

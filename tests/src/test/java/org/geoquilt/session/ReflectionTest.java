@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,27 +15,17 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** What object-relational mappers learn from the catalogs and from errors. */
 class ReflectionTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() {
     cluster = new TestCluster(1);
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   @Test

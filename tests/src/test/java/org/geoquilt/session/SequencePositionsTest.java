@@ -8,8 +8,7 @@ import java.util.List;
 import org.geoquilt.KnownBug;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +17,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sequence counts as one through restarts, rollbacks and the values that clients store. */
 class SequencePositionsTest {
-  private static final TestCluster CLUSTER = new TestCluster(1);
+  @AutoClose private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String DRAW = "INSERT INTO t DEFAULT VALUES RETURNING id";
   private static final String ALTER = "ALTER SEQUENCE t_id_seq ";
 
-  private SqlClient ann;
-  private SqlClient bob;
+  @AutoClose private SqlClient ann;
+  @AutoClose private SqlClient bob;
 
   @BeforeEach
   void connect() throws SQLException {
@@ -31,17 +30,6 @@ class SequencePositionsTest {
     bob = new SqlClient(CLUSTER.connect());
     ann.run("DROP TABLE IF EXISTS t; CREATE TABLE t (id serial, n int)");
     ann.run("INSERT INTO t (n) VALUES (1), (2), (3)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    ann.close();
-    bob.close();
-  }
-
-  @AfterAll
-  static void stop() {
-    CLUSTER.close();
   }
 
   @Test

@@ -7,8 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,8 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rare forms of SQL, with the answers that PostgreSQL gives. */
 class SmallDifferencesTest {
-  private static TestCluster cluster;
-  private SqlClient sql;
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private SqlClient sql;
 
   @BeforeAll
   static void start() throws SQLException {
@@ -34,19 +33,9 @@ class SmallDifferencesTest {
     }
   }
 
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   @BeforeEach
   void connect() throws SQLException {
     sql = new SqlClient(cluster.connect());
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    sql.close();
   }
 
   /** A row of the sampled side has all its 30 partners, or none. */

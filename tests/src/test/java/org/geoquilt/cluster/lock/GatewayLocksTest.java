@@ -9,14 +9,14 @@ import java.util.concurrent.CancellationException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Two gateways' locks, driven without their background jobs, over real calls and a catalog. */
 class GatewayLocksTest {
   private static final List<LockClaim> ROW = List.of(LockClaim.ofRows(9, 7));
 
-  private final TestCluster cluster = new TestCluster(2);
+  @AutoClose private final TestCluster cluster = new TestCluster(2);
   private final GatewayLocks first = serveBeside("worker-1");
   private final GatewayLocks second = serveBeside("worker-2");
 
@@ -24,11 +24,6 @@ class GatewayLocksTest {
     GatewayLocks locks = new GatewayLocks(name, cluster.catalog(), cluster.node(name).client());
     locks.serveOn(cluster.node(name).server());
     return locks;
-  }
-
-  @AfterEach
-  void stop() {
-    cluster.close();
   }
 
   /** Locks the row, or throws instead of waiting. */
