@@ -10,6 +10,6 @@
 
 **Test.** Both cases showed the bug before, and hold now. `WatchedDiskTest` covers both rules.
 
-**Open.** On a shared disk, other nodes' scratch files still count. So do temporary tables, which any user can fill (`temporary-table-ends-all-history`). No fix was tried for those.
+[Temporary tables and other nodes' scratch files](temporary-table-ends-all-history.md) were mended later.
 
 **Cost.** None is known.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.cluster.controller.ControlClient;
+import org.geoquilt.cluster.controller.DiskSurvey;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.lock.GatewayLocks;
@@ -102,6 +103,7 @@ public final class Gateway {
             catalog::pin);
     driver.serveOn(node.server());
     ChangeLogService.serve(node.server(), catalog);
+    DiskSurvey.serve(node.server(), node.volume());
     ControlClient control = new ControlClient(catalog, node.client());
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));

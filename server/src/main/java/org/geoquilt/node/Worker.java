@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.Controller;
+import org.geoquilt.cluster.controller.DiskSurvey;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.LayerService;
@@ -44,6 +45,7 @@ public final class Worker {
     CatalogChallenge.serve(node);
 
     WeightSurvey.serve(node.server(), store);
+    DiskSurvey.serve(node.server(), node.volume(), store, node.catalog()::latest);
     MemoryBudget memory = MemoryBudget.ofNode(node.volume().resolve("spill"));
     TaskService tasks =
         new TaskService(

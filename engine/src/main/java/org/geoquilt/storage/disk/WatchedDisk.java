@@ -327,16 +327,28 @@ public final class WatchedDisk {
    * that room may be back.
    */
   public boolean isShortOfSpace(Path directory, long storedBytes) {
-    long wanted =
-        Math.min(directory.toFile().getTotalSpace() / 5, Math.max(AMPLE_BYTES, storedBytes));
+    long wanted = wantedBytes(directory, storedBytes);
     return isShortOfSpace(() -> wanted - directory.toFile().getUsableSpace());
   }
 
   boolean isShortOfSpace(LongSupplier byFreeSpace) {
     lackingBytes = byFreeSpace;
-    // A scratch file is counted before it grows, and takes a while to go after it is closed.
-    return measure() > Math.max(temporaryBytes.get(), recentTemporaryBytes)
-        || (!showsShortage && ticks.get() < fullUntilTick);
+    return measure() > recentTemporaryBytes() || hasMetAQuota();
+  }
+
+  /** Returns the free space below which a node that stores so many bytes is short of it. */
+  public static long wantedBytes(Path directory, long storedBytes) {
+    return Math.min(directory.toFile().getTotalSpace() / 5, Math.max(AMPLE_BYTES, storedBytes));
+  }
+
+  /** A scratch file is counted before it grows, and takes a while to go after it is closed. */
+  public long recentTemporaryBytes() {
+    return Math.max(temporaryBytes.get(), recentTemporaryBytes);
+  }
+
+  /** Whether a write has just found no room, on a file system that has never shown a shortage. */
+  public boolean hasMetAQuota() {
+    return !showsShortage && ticks.get() < fullUntilTick;
   }
 
   private long measure() {

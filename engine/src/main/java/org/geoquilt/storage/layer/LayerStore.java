@@ -152,6 +152,15 @@ public final class LayerStore {
         .toList();
   }
 
+  /** Those of them that a read of the log's last version may need. */
+  public Stream<PartRef> presentPartsOf(ChangeLog log) {
+    return set.find(log.storage()).stream()
+        .flatMap(table -> table.synced.stream())
+        .filter(layer -> layer.through() > log.floor())
+        .flatMap(layer -> layer.unarchived().stream())
+        .map(Piece::part);
+  }
+
   /** The parts here that hold the same table's rows, or tombstones, as any worker's merged part. */
   public Set<Long> relativesOf(long merged) {
     return set.tables().stream()

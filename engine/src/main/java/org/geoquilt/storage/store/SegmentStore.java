@@ -240,8 +240,16 @@ public final class SegmentStore implements AutoCloseable {
         .max();
   }
 
-  public synchronized long bytes() {
-    return segmentSet.all().stream().mapToLong(StoredSegment::bytes).sum();
+  public long bytes() {
+    return bytesOf(_ -> true);
+  }
+
+  /** The size of the segments of some parts. */
+  public synchronized long bytesOf(LongPredicate parts) {
+    return segmentSet.all().stream()
+        .filter(stored -> parts.test(stored.segment().part()))
+        .mapToLong(StoredSegment::bytes)
+        .sum();
   }
 
   /** How many segments were found damaged, foreign or of an unknown version since it was opened. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +20,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;
@@ -124,6 +127,7 @@ public final class Controller implements AutoCloseable {
             new HistoryNotes(catalog)::retention,
             InstantSource.system(),
             System::nanoTime);
+    DiskShortage disks = new DiskShortage(() -> controller.surveyDisks(routes));
     PollInterval expiring = new PollInterval(System::nanoTime);
     controller.repeat(
         "log trimmer",
@@ -131,7 +135,7 @@ public final class Controller implements AutoCloseable {
             controller.ifLeading(
                 () -> {
                   if (expiring.isDue(0)) {
-                    history.step(logs.takeShortage());
+                    history.step(logs.takeShortage() && disks.confirm(catalog.latest().layout()));
                   }
                   logs.step();
                 }));
@@ -143,7 +147,19 @@ public final class Controller implements AutoCloseable {
   /** Has a worker pass on calls from and to the controller, for those who have no link. */
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
+    Relay.offer(server, client, DiskSurvey.METHOD);
     Relay.offer(server, client, REBALANCE);
+  }
+
+  private Map<String, DiskSurvey.Use> surveyDisks(PeerRoutes routes) {
+    return fanOut.each(
+        catalog.members().all().stream()
+            .filter(member -> member.isAlive() && member.role() != Member.Role.COORDINATOR)
+            .map(Member::name)
+            .toList(),
+        WorkerFanOut.ANSWER_LIMIT,
+        node ->
+            routes.call(node, DiskSurvey.METHOD, new EmptyMessage(), WorkerFanOut.ANSWER_LIMIT));
   }
 
   /** It asks no worker, so it waits for nothing else and is as frequent in any cluster. */

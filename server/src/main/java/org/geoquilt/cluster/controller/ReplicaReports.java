@@ -104,6 +104,10 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
         Set.copyOf(
             Maps.filterValues(inventories, disk -> disk.layers().shortOfSpace() && disk.bytes() > 0)
                 .keySet());
+    return lacksQuorumWithout(full, layout);
+  }
+
+  static boolean lacksQuorumWithout(Set<String> full, Layout layout) {
     return layout.replicaSets().stream()
         .map(ReplicaSet::replicas)
         .anyMatch(

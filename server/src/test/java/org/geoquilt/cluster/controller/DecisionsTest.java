@@ -28,6 +28,8 @@ import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Workers are letters. A layout is the replicas of the root, or of its four quarters. */
 class DecisionsTest {
@@ -244,5 +246,26 @@ class DecisionsTest {
 
     assertThat(shared).isEqualTo(layout("abc", "abcdef", "abcd", "abc"));
     assertThat(Cutover.unshared(shared)).isEqualTo(layout("abc", "abc", "abc", "abc"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 50, true",
+    "99, 0, 50, true",
+    "100, 0, 50, false",
+    "50, 50, 50, false",
+    "0, 100, 50, false",
+    "0, 0, 4, false"
+  })
+  void testHistoryGivesWayOnlyToLastingRowsAndWhereItTakesRoom(
+      long temporaryTables, long gatewaysScratch, long history, boolean givesWay) {
+    Map<String, DiskSurvey.Use> uses =
+        Map.of(
+            "a", new DiskSurvey.Use("shared", 200, 100, temporaryTables, history),
+            "b", new DiskSurvey.Use("shared", 200, 100, 0, history),
+            "c", new DiskSurvey.Use("own", 200, 900, 500, 500),
+            "gateway", new DiskSurvey.Use("shared", 200, 100, gatewaysScratch, 0));
+
+    assertThat(new DiskShortage(() -> uses).confirm(layout("abc"))).isEqualTo(givesWay);
   }
 }

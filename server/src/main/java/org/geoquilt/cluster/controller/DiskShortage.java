@@ -1,0 +1,53 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.geoquilt.tiling.Layout;
+
+/**
+ * Decides whether history must give way on disks that are short of space. It must only if they
+ * would be short without all that is stored for a while, and if it takes room enough to matter.
+ * Otherwise the writes that find no room are refused: they can be sent again, and history cannot be
+ * brought back.
+ */
+final class DiskShortage {
+  /** History that takes less than this share of the wanted space is not worth giving up. */
+  private static final double LEAST_HISTORY = 0.05;
+
+  private final Supplier<Map<String, DiskSurvey.Use>> survey;
+
+  DiskShortage(Supplier<Map<String, DiskSurvey.Use>> survey) {
+    this.survey = survey;
+  }
+
+  /** Looks into a shortage that the workers have reported, and says whether history must go. */
+  boolean confirm(Layout layout) {
+    // The nodes do not measure at one instant, so a single survey can miss a file.
+    return mustGiveWay(survey.get(), layout) && mustGiveWay(survey.get(), layout);
+  }
+
+  private static boolean mustGiveWay(Map<String, DiskSurvey.Use> uses, Layout layout) {
+    return ReplicaReports.lacksQuorumWithout(
+            Maps.filterValues(uses, use -> isFull(use, uses)).keySet(), layout)
+        && uses.values().stream().anyMatch(use -> isFull(use, uses) && wouldGain(use, uses));
+  }
+
+  private static boolean isFull(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes)
+        < node.wantedBytes();
+  }
+
+  private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return onDiskOf(node, all, DiskSurvey.Use::historyBytes) >= LEAST_HISTORY * node.wantedBytes();
+  }
+
+  private static long onDiskOf(
+      DiskSurvey.Use node, Map<String, DiskSurvey.Use> all, ToLongFunction<DiskSurvey.Use> bytes) {
+    return all.values().stream()
+        .filter(use -> use.disk().equals(node.disk()))
+        .mapToLong(bytes)
+        .sum();
+  }
+}
