@@ -53,4 +53,4 @@ whole zoom levels that showed as a grid of gaps; the cells are polygons now.
 
 A ticked table is drawn as vector tiles, each a query named `console map`. Where a map tile has more
 than 4,000 points or 20,000 shapes, the workers count them on a grid and the map shows density, with
-its colours stretched over the cells in view. Nothing is cached, so a view of a whole table scans it. A table with mixed SRIDs cannot be drawn.
+its colours stretched over the cells in view. Nothing is cached, so a view of a whole table scans it.

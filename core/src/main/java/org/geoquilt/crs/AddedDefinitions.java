@@ -17,6 +17,24 @@ public record AddedDefinitions(List<String> pairs) {
       "SELECT srid::int, CASE WHEN upper(auth_name) IN ('EPSG', 'ESRI') THEN auth_srid::int END, proj4text::text"
           + " FROM public.spatial_ref_sys";
 
+  /**
+   * The name of the SQL function that returns the pairs. Like {@code ST_Transform}, which uses
+   * them, it needs no right on the table.
+   */
+  public static final String FUNCTION = "geoquilt_added_systems";
+
+  public static final String CALL = "pg_catalog." + FUNCTION + "()";
+
+  /** Returns an SRID's definition if it is among the pairs, and otherwise the SRID. */
+  public static Object definitionAmong(List<?> pairs, int srid) {
+    for (int at = 0; at + 1 < pairs.size(); at += 2) {
+      if (Integer.toString(srid).equals(pairs.get(at))) {
+        return Objects.toString(pairs.get(at + 1), "");
+      }
+    }
+    return srid;
+  }
+
   /** Takes the rows of {@link #QUERY}, as text. */
   public static AddedDefinitions among(List<List<String>> rows) {
     Map<Integer, String> added = new TreeMap<>();

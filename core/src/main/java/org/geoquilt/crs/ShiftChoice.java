@@ -91,6 +91,10 @@ final class ShiftChoice {
     (best == null ? fallback : best.operation).forward(point);
   }
 
+  boolean isSingle() {
+    return candidates.length == 0;
+  }
+
   private Candidate best(double x, double y, boolean gridsToo) {
     Candidate best = null;
     for (Candidate candidate : candidates) {

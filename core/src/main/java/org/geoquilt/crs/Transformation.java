@@ -60,13 +60,27 @@ public final class Transformation {
   /** Moves {@code {x, y, z}} in place. Z changes only from or to a geocentric system. */
   public void apply(double[] point) {
     double z = point[2];
-    choice.apply(point);
-    if (failed(point)) {
+    if (!tryApply(point)) {
       throw ProjParameters.invalid("a point lies outside the projection's domain");
     }
     if (!geocentric) {
       point[2] = z;
     }
+  }
+
+  /** Like {@link #apply(double[])}, but returns false for a point outside the domain. */
+  boolean tryApply(double[] point) {
+    choice.apply(point);
+    return !failed(point);
+  }
+
+  boolean isGeocentric() {
+    return geocentric;
+  }
+
+  /** Whether one datum shift serves everywhere. */
+  boolean isContinuous() {
+    return choice.isSingle();
   }
 
   public Geometry apply(Geometry shape, int srid) {

@@ -4,11 +4,9 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
@@ -117,10 +115,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         new AccessControl(
             services.catalog(), services.catalog().users().known().named(access.name()));
     try (ConsoleSession aside = new ConsoleSession(services, same, peer, () -> {})) {
-      return AddedDefinitions.among(
-          aside.read(AddedDefinitions.QUERY).stream()
-              .map(row -> Stream.of(row).map(value -> Objects.toString(value, null)).toList())
-              .toList());
+      List<?> pairs = (List<?>) aside.read("SELECT " + AddedDefinitions.CALL).getFirst()[0];
+      return new AddedDefinitions(pairs.stream().map(String.class::cast).toList());
     } catch (SqlException failure) {
       if (!failure.blamesStatement()) {
         throw failure;

@@ -40,7 +40,7 @@ record ExampleQuery(String title, String sql) {
           drawn.stream().filter(t -> t.place().points()).findFirst().orElse(drawn.getFirst());
       examples.addAll(joins(main, drawn.stream().filter(table -> canJoin(main, table)).toList()));
       if (main.place().points()
-          && hasKnownSystem(main)
+          && main.place().hasKnownSystem()
           && Reprojection.isLonLat(main.place().srid())) {
         examples.add(grid(main));
       }
@@ -50,15 +50,11 @@ record ExampleQuery(String title, String sql) {
     return examples;
   }
 
-  private static boolean hasKnownSystem(MapLayer table) {
-    return table.place().systems() == MapLayer.Systems.KNOWN;
-  }
-
   private static boolean canJoin(MapLayer main, MapLayer other) {
     return !other.name().equals(main.name())
         && other.place().areas()
-        && hasKnownSystem(main)
-        && hasKnownSystem(other)
+        && main.place().hasKnownSystem()
+        && other.place().hasKnownSystem()
         && other.place().srid() == main.place().srid()
         && !other.attributes(1).isEmpty();
   }

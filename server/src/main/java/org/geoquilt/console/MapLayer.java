@@ -2,6 +2,7 @@ package org.geoquilt.console;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
@@ -12,13 +13,11 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.TypeModifierText;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.session.Command;
 
 /**
  * A table as the console shows it.
@@ -30,20 +29,15 @@ import org.geoquilt.session.Command;
  */
 record MapLayer(
     String name, Long rows, String revision, List<RunEvent.Heading> columns, Place place) {
-  /** What a place's SRID says. It is 0 if only rows that may be hidden could tell it. */
-  enum Systems {
-    KNOWN,
-    ONE_UNTOLD,
-    SEVERAL_UNTOLD
-  }
-
   /**
    * The column that a table is drawn by.
    *
-   * @param extent in longitude and latitude
+   * @param extent in longitude and latitude, roughly
    * @param points whether it holds nothing else
    * @param areas whether it holds any polygon
-   * @param systems it tells of hidden rows, and so stays on the server
+   * @param hasKnownSystem false if the rows have several, or only hidden rows could tell
+   * @param stored the extent of each SRID's rows. It tells of hidden rows, and so stays on the
+   *     server
    */
   record Place(
       RunEvent.Heading column,
@@ -51,11 +45,8 @@ record MapLayer(
       double[] extent,
       boolean points,
       boolean areas,
-      @JsonIgnore Systems systems) {
-    Place in(int known) {
-      return new Place(column, known, extent, points, areas, Systems.KNOWN);
-    }
-
+      @JsonIgnore boolean hasKnownSystem,
+      @JsonIgnore Map<Integer, Box> stored) {
     Box box() {
       return new Box(extent[0], extent[1], extent[2], extent[3]);
     }
@@ -81,23 +72,8 @@ record MapLayer(
         .orElseThrow(() -> SqlException.noSuchTable(text));
   }
 
-  /** Returns this layer with the SRID of the rows that the session sees, if those have just one. */
-  MapLayer asSeenBy(ConsoleSession session) {
-    if (place.systems() == Systems.KNOWN) {
-      return this;
-    }
-    String srids = "ST_SRID(%1$s) FROM %2$s WHERE %1$s IS NOT NULL".formatted(place.sql(), sql());
-    String ofAll = "SELECT DISTINCT " + srids;
-    // Any row will do if all have one system. The viewer can read the logged text, so it is the
-    // same.
-    String query = place.systems() == Systems.ONE_UNTOLD ? "SELECT " + srids + " LIMIT 1" : ofAll;
-    List<Object[]> seen =
-        session.read(new Command(session.parse(query).getFirst().statement(), ofAll));
-    Place placed =
-        seen.size() > 1
-            ? place
-            : place.in(seen.isEmpty() ? 0 : ((Long) seen.getFirst()[0]).intValue());
-    return new MapLayer(name, rows, revision, columns, placed);
+  boolean hidesRows() {
+    return rows != null && rows < 0;
   }
 
   /** Its name in SQL. */
@@ -142,7 +118,6 @@ record MapLayer(
         TypeModifierText.parse(column) instanceof TypeModifiers.Shape shape
             ? shape
             : new TypeModifiers.Shape(null, Dimensions.XY, 0);
-    Systems untold = summary.srids().size() == 1 ? Systems.ONE_UNTOLD : Systems.SEVERAL_UNTOLD;
     Box world = MapTile.WORLD;
     double[] extent = {world.minX(), world.minY(), world.maxX(), world.maxY()};
     return new Place(
@@ -151,28 +126,34 @@ record MapLayer(
         extent,
         declared.kind() == GeometryType.POINT,
         declared.kind() == GeometryType.POLYGON || declared.kind() == GeometryType.MULTIPOLYGON,
-        declared.srid() == 0 ? untold : Systems.KNOWN);
+        declared.srid() != 0,
+        summary.extents());
   }
 
   private static Place place(
       RunEvent.Heading column, GeometrySummary summary, Reprojection reprojection) {
-    if (summary.srids().size() != 1) {
-      return null;
-    }
-    int srid = summary.srids().iterator().next();
+    Box box = Box.EMPTY;
     try {
-      Box box =
-          wrapped(reprojection.box(summary.extent(), srid, Geometries.WGS_84))
-              .intersection(MapTile.WORLD);
-      double[] extent = {box.minX(), box.minY(), box.maxX(), box.maxY()};
-      return box.isEmpty()
-          ? null
-          : new Place(
-              column, srid, extent, summary.shapes() == 0, summary.area() > 0, Systems.KNOWN);
+      for (Map.Entry<Integer, Box> system : summary.extents().entrySet()) {
+        box = box.union(wrapped(reprojection.inDegrees(system.getValue(), system.getKey())));
+      }
     } catch (SqlException _) {
-      // Its reference system is unknown. It can be queried all the same.
+      // A reference system is unknown. The table can be queried all the same.
       return null;
     }
+    if (!box.intersects(MapTile.WORLD)) {
+      return null;
+    }
+    box = box.intersection(MapTile.WORLD);
+    boolean hasOneSystem = summary.srids().size() == 1;
+    return new Place(
+        column,
+        hasOneSystem ? summary.srids().iterator().next() : 0,
+        new double[] {box.minX(), box.minY(), box.maxX(), box.maxY()},
+        summary.shapes() == 0,
+        summary.area() > 0,
+        hasOneSystem,
+        summary.extents());
   }
 
   /** Longitudes beyond the date line are drawn on its other side. */

@@ -4,10 +4,12 @@ import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.WindowPreimage;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.GeometryConversions;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
 import org.locationtech.jts.densify.Densifier;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -18,11 +20,13 @@ final class Reprojection {
   private static final int STEPS = 32;
 
   private final GeometryConversions builtIn = new GeometryConversions();
+  private final Supplier<AddedDefinitions> added;
   private final Supplier<GeometryConversions> withAdded;
 
   /** It asks for the added systems only when it meets one. */
   Reprojection(Supplier<AddedDefinitions> added) {
-    withAdded = Suppliers.memoize(() -> new GeometryConversions(added.get()));
+    this.added = Suppliers.memoize(added::get);
+    withAdded = Suppliers.memoize(() -> new GeometryConversions(this.added.get()));
   }
 
   Geometry transform(Geometry shape, int srid) {
@@ -38,19 +42,37 @@ final class Reprojection {
     return srid == 0 || srid == Geometries.WGS_84;
   }
 
-  /** The box around what a box becomes in another system. */
-  Box box(Box box, int from, int to) {
-    if (isLonLat(from) && isLonLat(to)) {
+  /** Returns a box around the places of an extent that may lie in a window of degrees. */
+  Box preimage(Box window, Box extent, int srid) {
+    Object system =
+        isBuiltIn(srid)
+            ? (Object) (srid == 0 ? Geometries.WGS_84 : srid)
+            : AddedDefinitions.definitionAmong(added.get().pairs(), srid);
+    return WindowPreimage.within(extent, system, window);
+  }
+
+  /** Returns roughly where a box lies, for the map's first view. It fails for an unknown system. */
+  Box inDegrees(Box box, int from) {
+    if (isLonLat(from)) {
       return box;
     }
+    if (from == GeometrySummary.OTHER_SRIDS) {
+      return MapTile.WORLD;
+    }
+    // An empty shape can fail only for its system.
+    transform(Geometries.factory(from).createPoint(), Geometries.WGS_84);
     Envelope corners = new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY());
     Geometry outline = Geometries.factory(from).toGeometry(corners);
     if (corners.getDiameter() > 0) {
       outline =
           Geometries.withSrid(Densifier.densify(outline, corners.getDiameter() / STEPS), from);
     }
-    Box result = Box.of(transform(outline, to));
-    return isLonLat(to) ? withWhatOutlinesMiss(result, box, from) : result;
+    try {
+      return withWhatOutlinesMiss(Box.of(transform(outline, Geometries.WGS_84)), box, from);
+    } catch (SqlException _) {
+      // The corners of a box around an oval map of the world have no place.
+      return MapTile.WORLD;
+    }
   }
 
   /** That is a pole within the box, and the date line between two steps. */

@@ -7,11 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
-import org.geoquilt.crs.CrsTables;
+import java.util.function.Function;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Geometries;
-import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.session.Command;
 import org.locationtech.jts.geom.Envelope;
@@ -35,77 +33,34 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
   /** Shapes are simplified by this part of the window's width, which is less than a pixel. */
   private static final double DETAIL = 1.0 / 1024;
 
-  private static final String EACH_IN_DEGREES =
-      "ST_Transform(ST_SetSRID(%1$s, coalesce(nullif(ST_SRID(%1$s), 0), 4326)), 4326)";
+  private static final Box LONGITUDES = new Box(-180, -90, 180, 90);
 
   byte[] draw() {
-    MapLayer.Place place = layer.place();
-    // The extent of a projected table is only estimated in degrees, hence the slack.
-    Box window =
-        place == null
-            ? Box.EMPTY
-            : tile.box(VectorTile.MARGIN).intersection(place.box().widen(1, 1));
-    if (window.isEmpty()) {
+    if (layer.place() == null) {
       return new VectorTile("rows").toBytes();
     }
     session.execute(Command.parse("SET application_name = 'console map'").getFirst());
-    return new TileRenderer(session, layer.asSeenBy(session), tile).draw(window);
-  }
-
-  private byte[] draw(Box window) {
+    Box window = tile.box(VectorTile.MARGIN).intersection(LONGITUDES);
+    List<WindowScan> scans = WindowScan.of(layer.place(), window, session.reprojection());
     int limit = layer.place().points() ? MAX_POINTS : MAX_SHAPES;
-    List<Object[]> rows = read(window, shape -> selection(shape, window), "LIMIT " + (limit + 1));
-    return (rows.size() <= limit ? features(rows) : density(window)).toBytes();
+    List<Object[]> rows =
+        read(
+            scans,
+            scan ->
+                scan.select(shape -> selection(shape, window), layer.place().sql(), layer.sql())
+                    + " LIMIT "
+                    + (limit + 1));
+    return (rows.size() <= limit ? features(rows) : density(scans)).toBytes();
   }
 
   /**
-   * Reads the rows in a window, and those whose longitudes are one turn beyond it.
-   *
-   * @param selection makes the select list from a row's shape, in the window's degrees
+   * The scans follow from the extent of all rows. So they are one query, and where some rows are
+   * hidden its viewer, who can read the log, does not find their text there.
    */
-  private List<Object[]> read(Box window, UnaryOperator<String> selection, String end) {
-    MapLayer.Place place = layer.place();
-    boolean wraps =
-        (place.srid() == 0 || CrsTables.isInDegrees(place.srid()))
-            && place.box().maxX() - place.box().minX() >= 360;
-    List<Object[]> rows = new ArrayList<>();
-    for (int turn : wraps ? List.of(0, 360, -360) : List.of(0)) {
-      rows.addAll(
-          session.read(
-              "SELECT %s FROM %s WHERE %s %s"
-                  .formatted(
-                      selection.apply(lonLat(turn)), layer.sql(), within(window, turn), end)));
-    }
-    return rows;
-  }
-
-  private String within(Box window, int turn) {
-    MapLayer.Place place = layer.place();
-    if (place.systems() != MapLayer.Systems.KNOWN) {
-      return meets(lonLat(turn), window, 0, Geometries.WGS_84);
-    }
-    try {
-      Box own = session.reprojection().box(window, Geometries.WGS_84, place.srid());
-      return meets(place.sql(), own, turn, place.srid());
-    } catch (SqlException _) {
-      // The window reaches beyond what the projection can show.
-      return meets(lonLat(0), window, 0, Geometries.WGS_84);
-    }
-  }
-
-  private static String meets(String shape, Box box, int turn, int srid) {
-    return "%s && ST_MakeEnvelope(%s, %s, %s, %s, %d)"
-        .formatted(shape, box.minX() + turn, box.minY(), box.maxX() + turn, box.maxY(), srid);
-  }
-
-  private String lonLat(int turn) {
-    MapLayer.Place place = layer.place();
-    String column =
-        place.systems() == MapLayer.Systems.KNOWN
-            ? place.sql()
-            : EACH_IN_DEGREES.formatted(place.sql());
-    String shape = turn == 0 ? column : "ST_Translate(%s, %d, 0)".formatted(column, -turn);
-    return Reprojection.isLonLat(place.srid()) ? shape : "ST_Transform(" + shape + ", 4326)";
+  private List<Object[]> read(List<WindowScan> scans, Function<WindowScan, String> query) {
+    String sql = scans.stream().map(query).collect(joining(") UNION ALL (", "(", ")"));
+    String logged = layer.hidesRows() ? "-- a map tile of " + layer.sql() : sql;
+    return session.read(new Command(session.parse(sql).getFirst().statement(), logged));
   }
 
   private String selection(String shape, Box window) {
@@ -141,16 +96,18 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
     place[1] = tile.y(place[1]);
   }
 
-  private String cellOf(String shape) {
-    String point = layer.place().points() ? shape : "ST_Centroid(" + shape + ")";
+  private String cellOf(String point) {
     return "floor(%s / %d), floor(%s / %d), count(*)"
         .formatted(tile.xSql("ST_X(" + point + ")"), CELL, tile.ySql("ST_Y(" + point + ")"), CELL);
   }
 
-  private VectorTile density(Box window) {
+  private VectorTile density(List<WindowScan> scans) {
+    String column = layer.place().sql();
+    String point = layer.place().points() ? column : "ST_Centroid(" + column + ")";
     GeometryFactory factory = Geometries.factory(0);
     Map<Long, List<Geometry>> squares = new TreeMap<>();
-    for (Object[] cell : read(window, this::cellOf, "GROUP BY 1, 2")) {
+    for (Object[] cell :
+        read(scans, scan -> scan.select(this::cellOf, point, layer.sql()) + " GROUP BY 1, 2")) {
       double x = (Double) cell[0] * CELL;
       double y = (Double) cell[1] * CELL;
       squares

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ReprojectionTest {
   private static Box inDegrees(Box box, int srid) {
-    return new Reprojection(() -> AddedDefinitions.NONE).box(box, srid, 4326);
+    return new Reprojection(() -> AddedDefinitions.NONE).inDegrees(box, srid);
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.sql.DriverManager;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.InputOptions;
@@ -471,7 +470,6 @@ class DeclaredPlacesTest extends FileCases {
   }
 
   @Test
-  @KnownBug(name = "export-needs-a-right-on-the-systems", failsWith = "Cannot find SRID")
   void testExportNeedsNoRightOnTheSystems() throws Exception {
     addSystem();
     analyst.run("CREATE USER ann PASSWORD 'secret'");

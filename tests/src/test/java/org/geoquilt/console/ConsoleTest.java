@@ -581,7 +581,8 @@ class ConsoleTest {
             new double[] {-180, -85, 180, 85},
             true,
             false,
-            MapLayer.Systems.ONE_UNTOLD);
+            false,
+            Map.of());
     assertThat(ExampleQuery.over(List.of(new MapLayer("nests", -1L, "", List.of(), place))))
         .map(ExampleQuery::title)
         .contains("Look at nests")

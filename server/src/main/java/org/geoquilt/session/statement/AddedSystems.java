@@ -40,20 +40,29 @@ public final class AddedSystems {
     return WITHOUT_VIEW.isBound() && view.equals(TABLE.name());
   }
 
-  /** Returns a call of {@code ST_Transform} that knows the added systems, if there are any. */
+  /**
+   * Returns the added systems for their function, or a call of {@code ST_Transform} that knows
+   * them, if there are any.
+   */
   static Optional<Expr> call(String function, List<Expr> arguments, StatementContext context) {
+    if (function.equals(AddedDefinitions.FUNCTION) && arguments.isEmpty()) {
+      return Optional.of(new Expr.Constant(all(context), Type.TEXT_ARRAY));
+    }
     if (!function.equals("st_transform")) {
       return Optional.empty();
     }
 
-    List<String> added =
-        stored(context).map(table -> definitions(table, context)).orElse(List.of());
+    List<String> added = all(context);
     if (added.isEmpty() || arguments.size() < 2) {
       return Optional.empty();
     }
     List<Expr> all = new ArrayList<>(arguments);
     all.add(1, new Expr.Constant(added, Type.TEXT_ARRAY));
     return Optional.of(Expressions.call(TransformFunctions.WITH_ADDED_SYSTEMS, all));
+  }
+
+  private static List<String> all(StatementContext context) {
+    return stored(context).map(table -> definitions(table, context)).orElse(List.of());
   }
 
   /** An earlier release let any table have the name. */

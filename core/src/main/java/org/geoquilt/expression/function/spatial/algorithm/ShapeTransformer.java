@@ -3,8 +3,8 @@ package org.geoquilt.expression.function.spatial.algorithm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
+import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.crs.Transformation;
 import org.geoquilt.data.type.Geometries;
@@ -81,12 +81,7 @@ public final class ShapeTransformer {
   }
 
   private Object definition(Object system) {
-    for (int at = 0; system instanceof Integer && at + 1 < added.size(); at += 2) {
-      if (system.toString().equals(added.get(at))) {
-        return Objects.toString(added.get(at + 1), "");
-      }
-    }
-    return system;
+    return system instanceof Integer srid ? AddedDefinitions.definitionAmong(added, srid) : system;
   }
 
   /** The same for a column of points. */
