@@ -1,13 +1,13 @@
-# A LIMIT in a change read all its input
+# A LIMIT in a change computed its whole join
 
 **Found by** an independent test of [the fix](groups-can-follow-hidden-places.md) that caused it.
 
 **How it showed.** A batched `DELETE` went from 0.5 to 6.3 s, and a `LIMIT` over a join from 0.3 to over 12 s.
 
-**Cause.** Every `LIMIT` in an `UPDATE` or `DELETE` picked its rows in the order of loading, so that it would not follow places. That needs all the rows.
+**Cause.** A `LIMIT` whose rows are stored picks them in the order of loading, so that it does not follow places. It sorted all the pairs to find them.
 
-**Fix.** That part is taken back. So `UPDATE t SET id = (SELECT ... LIMIT 1)` again picks a row by its place, which `HiddenOrderTest` shows as the known bug `limit-in-an-update-follows-places`.
+**Fix.** Taking the order back for `UPDATE` and `DELETE` [reopened the leak](limit-in-an-update-follows-places.md). Now `LeadingRows` tries the first 64, 2,048 and 65,536 rows of the join's first table, and joins only those if they give enough pairs. The answer is the same.
 
-**Test.** The case in `faults/cases` was not run again.
+**Test.** `HiddenOrderTest.testLimitInTheOrderOfLoadingJoinsOnlyTheFirstRows` failed without the fix, and the case in `faults/cases` now holds.
 
-**Left.** A `LIMIT` in `CREATE TABLE AS` or `INSERT` over a table with places still reads all its input, which is the cost of hiding them.
+**Cost.** Each try is two more queries, so 100 pairs of 1.5 million points with their zones took 0.3 s, and 0.1 s in release 0.3. The first table is still scanned, since rows are stored by place and nothing else finds the earliest. A join that calls `random()`, or whose first 65,536 rows give too few pairs, is computed whole.

@@ -86,7 +86,12 @@ public final class PlanBuilder {
 
   /** Keeps any one of the rows that have the same value in a column. */
   public static Plan onePerKey(Plan rows, int key) {
-    Plan numbered = numbered(rows, List.of(key), List.of());
+    return onePerKey(rows, key, List.of());
+  }
+
+  /** Keeps the first of them by this order, which is total or empty. */
+  public static Plan onePerKey(Plan rows, int key, List<SortKey> order) {
+    Plan numbered = numbered(rows, List.of(key), List.of(), order);
     return new Project(
         filter(numbered, Expressions.call("=", lastColumn(numbered), bigint(1))), columns(rows));
   }

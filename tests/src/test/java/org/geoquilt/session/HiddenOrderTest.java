@@ -1,13 +1,18 @@
 package org.geoquilt.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.StringWriter;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.KnownBug;
+import org.geoquilt.client.RowCounter;
+import org.geoquilt.client.export.Export;
+import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,26 +122,106 @@ class HiddenOrderTest extends RightsFixture {
     assertThat(administrator.run("TABLE days")).containsExactly("{1,2,3}");
   }
 
-  @Test
-  @KnownBug(name = "limit-in-an-update-follows-places", failsWith = "but was")
-  void testUpdateDoesNotPickRowsByTheirPlaces() throws SQLException {
-    orderDoesNotDependOnHiddenPlaces(
-        "assigned",
-        1,
-        "CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT min(id) FROM $_all GROUP BY geom LIMIT 1)");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          assigned |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT min(id) FROM $_all GROUP BY geom LIMIT 1)
+          picked   |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT id FROM $_all LIMIT 1)
+          thinned  |  5 | DELETE FROM $_all WHERE id IN (SELECT id FROM $_all OFFSET 5); CREATE VIEW $ AS SELECT id, 0 AS n FROM $_all
+          through  |  5 | CREATE VIEW $_some AS TABLE $_all OFFSET 5; DELETE FROM $_all USING $_some s WHERE s.id = $_all.id; CREATE VIEW $ AS SELECT id, 0 AS n FROM $_all
+          ranked   | 12 | CREATE TABLE $ AS SELECT id, 0::bigint AS n FROM $_all; UPDATE $ SET n = g.n FROM (SELECT min(id) AS id, row_number() OVER () AS n FROM $_all GROUP BY geom) g WHERE g.id = $.id
+          partner  |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = s.id FROM $_all s
+          upserted |  1 | CREATE TABLE $ (id int, n int PRIMARY KEY); INSERT INTO $ VALUES (0, 0); INSERT INTO $ VALUES (0, 0) ON CONFLICT (n) DO UPDATE SET id = (SELECT id FROM $_all LIMIT 1)
+          matched  |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; MERGE INTO $ t USING (SELECT 0 AS n) s ON t.n = s.n WHEN MATCHED THEN UPDATE SET id = (SELECT id FROM $_all LIMIT 1)
+          """)
+  void testChangeDoesNotPickRowsByTheirPlaces(String name, int rows, String script)
+      throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(name, rows, script);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          parted | 12 | CREATE TABLE $ AS SELECT 0 AS n, id, count(*) OVER (PARTITION BY geom) FROM $_all
+          banded | 12 | CREATE TABLE $ AS SELECT id, 0 AS n, count(*) OVER (PARTITION BY ST_X(geom)::int) FROM $_all
+          topped |  5 | CREATE VIEW $ AS SELECT id, 0 AS n, count(*) OVER (PARTITION BY geom) FROM $_all LIMIT 5
+          latest | 12 | CREATE TABLE $ AS SELECT id, row_number() OVER () AS n FROM (SELECT id, rank() OVER (PARTITION BY geom ORDER BY id) AS r FROM $_all) w WHERE r = 1
+          """)
+  void testPartitionsDoNotFollowHiddenPlaces(String name, int rows, String script)
+      throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(name, rows, script);
   }
 
   @Test
-  @KnownBug(name = "copied-out-rows-follow-hidden-places", failsWith = "as they were loaded")
-  void testCopySendsRowsAsTheyWereLoaded() throws Exception {
+  void testRowsThatMayBeLoadedAgainAreSentAsTheyWereLoaded() throws Exception {
     administrator.run(
         "CREATE TABLE dumped AS SELECT id, ST_Point(id * 5 % 12 * 3, 10, 4326) AS geom FROM generate_series(1, 12) id");
+    List<String> loaded = IntStream.rangeClosed(1, 12).mapToObj(Integer::toString).toList();
+    assertThat(copied("dumped (id)")).as("as they were loaded").isEqualTo(loaded);
+    assertThat(copied("(SELECT id FROM dumped LIMIT 5)")).isEqualTo(loaded.subList(0, 5));
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    new Export("SELECT id FROM dumped", ExportFormat.CSV)
+        .to(administrator.connection(), file, RowCounter.SILENT);
+    assertThat(file.toString(UTF_8).lines().skip(1)).isEqualTo(loaded);
+  }
+
+  @Test
+  @KnownBug(name = "shards-follow-hidden-places", failsWith = "as they were loaded")
+  void testShardsAreSentAsTheyWereLoaded() throws Exception {
+    administrator.run(
+        """
+        CREATE TABLE divided AS SELECT id, ST_Point(id * 5 % 12 * 3, 10, 4326) AS geom FROM generate_series(1, 12) id;
+        SET geoquilt.result_shard = '1/1'""");
+    assertThat(copied("divided (id)").stream().map(Integer::valueOf))
+        .as("as they were loaded")
+        .isSorted();
+  }
+
+  @Test
+  @KnownBug(name = "stored-cells-order-groups", failsWith = "but was")
+  void testGroupsDoNotFollowAStoredCell() throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(
+        "celled",
+        12,
+        """
+        ALTER TABLE $_all ADD cell int; UPDATE $_all SET cell = ST_X(geom);
+        CREATE VIEW $ AS SELECT min(id) AS id, 0 AS n FROM $_all GROUP BY cell""");
+  }
+
+  private List<String> copied(String source) throws Exception {
     StringWriter dump = new StringWriter();
     administrator
         .connection()
         .unwrap(PGConnection.class)
         .getCopyAPI()
-        .copyOut("COPY dumped (id) TO STDOUT", dump);
-    assertThat(dump.toString().lines().map(Integer::valueOf)).as("as they were loaded").isSorted();
+        .copyOut("COPY " + source + " TO STDOUT", dump);
+    return dump.toString().lines().toList();
+  }
+
+  /** The condition fails for the last row, and so shows whether the whole join was computed. */
+  @Test
+  void testLimitInTheOrderOfLoadingJoinsOnlyTheFirstRows() throws Exception {
+    administrator.run(
+        "CREATE TABLE plots AS SELECT id, id % 10 AS kind, ST_Point(-id % 49, -id / 49) AS geom FROM generate_series(1, 3000) id");
+    String pairs =
+        "SELECT a.id, b.id AS other FROM plots a JOIN plots b ON a.kind = b.kind AND a.id > b.id + %d AND b.id / (3000 - a.id) >= 0";
+    administrator.run("CREATE TABLE early AS " + pairs.formatted(0) + " LIMIT 2 OFFSET 1");
+    assertThat(administrator.run("SELECT id || ' ' || other FROM early ORDER BY id"))
+        .containsExactly("12 2", "13 3");
+    assertThat(copied("(" + pairs.formatted(100) + " LIMIT 2)"))
+        .containsExactly("111\t1", "112\t2");
+    assertThat(
+            administrator.run(
+                "DELETE FROM plots WHERE id IN (SELECT id FROM (%s LIMIT 1) p) RETURNING id"
+                    .formatted(pairs.formatted(0))))
+        .containsExactly("11");
+    assertThat(
+            copied(
+                "(SELECT a.id FROM plots a JOIN plots b ON a.id = b.id + 2997 OR a.id * b.id = 1 LIMIT 9)"))
+        .containsExactly("1", "2998", "2999", "3000");
   }
 }

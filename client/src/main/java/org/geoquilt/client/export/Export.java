@@ -130,6 +130,11 @@ public record Export(String sql, ExportFormat format) {
     // The driver fetches rows a few at a time only inside a transaction.
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
+    if (format != ExportFormat.TABLE) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SET LOCAL geoquilt.keep_row_order = on");
+      }
+    }
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
     long rows = fetch(connection, systemsFor(connection), part, progress);
     part.finish();

@@ -18,6 +18,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.parser.LiteralRows;
 import org.geoquilt.sql.parser.TableBuilder;
@@ -59,7 +60,12 @@ record DmlPlanner(QueryPlanner queries) {
       throw SqlException.unsupported("a set-returning function in UPDATE");
     }
     Plan rows = queries.converted(algebra, selected, Expressions::assign);
-    if (update.joined()) {
+    if (update.joined() && hasPartnersWithPlaces(rows, table)) {
+      rows =
+          new RelationTranslator(queries.bindings())
+              .firstOfEach(
+                  algebra.root(), (i, value) -> Expressions.assign(value, selected.get(i)));
+    } else if (update.joined()) {
       rows = PlanBuilder.onePerKey(rows, 0);
     }
     List<Integer> positions = new ArrayList<>();
@@ -70,6 +76,12 @@ record DmlPlanner(QueryPlanner queries) {
     int tiled = Column.tiledAmong(table.columns());
     positions.addAll(tiled < 0 ? List.of(0) : List.of(0, 1 + tiled));
     return QueryPlanner.keep(new PlannedQuery(rows, selected), positions);
+  }
+
+  /** Of several partners, the one that arrives first would be the first by its place. */
+  private boolean hasPartnersWithPlaces(Plan rows, Table target) {
+    return Scan.allIn(rows).filter(queries.bindings()::mayFollowPlaces).count()
+        > (Column.tiledAmong(target.columns()) < 0 ? 0 : 1);
   }
 
   /**

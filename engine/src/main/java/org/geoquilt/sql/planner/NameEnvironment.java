@@ -69,6 +69,11 @@ public interface NameEnvironment {
     return true;
   }
 
+  /** Whether the statement's result goes into a file, from which a table may be loaded. */
+  default boolean exportsRows() {
+    return false;
+  }
+
   /** Whether grouping by a primary key makes the table's other columns available. */
   default boolean usesKeys() {
     return true;

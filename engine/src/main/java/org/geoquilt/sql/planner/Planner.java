@@ -215,7 +215,10 @@ public final class Planner {
       case Statement.CreateTableAs create ->
           QueryPlanner.renamed(
               queries.bindings().storing(() -> queries.shown(create)), create.columns());
-      case Statement.Query _, Statement.CopyTo _, Statement.Declare _ -> queries.shown(statement);
+      case Statement.Query _, Statement.CopyTo _, Statement.Declare _ ->
+          queries.environment().exportsRows()
+              ? queries.bindings().storing(() -> queries.shown(statement))
+              : queries.shown(statement);
     };
   }
 }

@@ -114,7 +114,8 @@ record ExpressionTranslator(
       case CallMeaning.SimpleCase _ -> ComparisonTranslator.simpleCase(branches(node));
       case CallMeaning.ArrayComparison how -> withArray(how, node);
       case CallMeaning.Windowed window ->
-          new WindowTranslator(row).add(window, windowOperands(window.function(), operands));
+          new WindowTranslator(row, relations.discreet())
+              .add(window, windowOperands(window.function(), operands));
       case CallMeaning.Subquery _ -> new SubqueryTranslator(this).value(node);
       case CallMeaning.Using using -> using(using, translate(operands));
       case CallMeaning.Merged merged ->

@@ -54,6 +54,14 @@ record GroupOrder(OrderedPlan rows, List<Integer> keys) {
     return order;
   }
 
+  /** Returns the order of a window's rows, in which no key of its partitions is from a shape. */
+  static List<SortKey> ofPartitions(Window window) {
+    List<Boolean> placed = fromShapes(window.input());
+    List<Integer> plain = window.partition().stream().filter(key -> !placed.get(key)).toList();
+    return new Window(window.input(), plain, window.order(), window.tieBreaks(), window.calls())
+        .sortKeys();
+  }
+
   private int plainKeys() {
     List<Boolean> placed = fromShapes(rows.plan());
     return (int) keys.stream().takeWhile(key -> !placed.get(key)).count();

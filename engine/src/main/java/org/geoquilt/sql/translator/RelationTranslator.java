@@ -47,9 +47,15 @@ public record RelationTranslator(
     boolean discreet,
     NameCollation collation,
     ArrayBounds bounds) {
-  /** For a whole statement. */
+  /** For a whole statement. Which rows a change picks, and what it assigns, must tell no place. */
   public RelationTranslator(Bindings bindings) {
-    this(bindings, List.of(), false, false, new NameCollation(bindings), new ArrayBounds(bindings));
+    this(
+        bindings,
+        List.of(),
+        false,
+        bindings.recheckMarks().isPresent(),
+        new NameCollation(bindings),
+        new ArrayBounds(bindings));
   }
 
   /** A query's rows, in the order that it promises, with no column of unknown type. */
@@ -82,9 +88,9 @@ public record RelationTranslator(
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */
   public Plan converted(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
-    Plan rows = convertedRows(node, conversion);
+    Plan rows = convertedRows(node, conversion, false);
     if (bindings.mustHideOrderOf(rows)) {
-      rows = discreetly().convertedRows(node, conversion);
+      rows = discreetly().convertedRows(node, conversion, true);
     }
     List<Type> types = rows.types();
     for (int column = 0; column < node.getRowType().getFieldCount(); column++) {
@@ -93,17 +99,30 @@ public record RelationTranslator(
     return rows;
   }
 
-  /** The same for VALUES whose rows need no translation. */
+  /**
+   * The same, with only the logically first of the rows that have one value in the first column.
+   */
+  public Plan firstOfEach(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
+    OrderedPlan rows = translate(node, true);
+    Plan converted =
+        convert(
+            rows.plan(), (at, value) -> at < rows.width() ? conversion.apply(at, value) : value);
+    return PlanBuilder.project(
+        PlanBuilder.onePerKey(converted, 0, rows.order()), rows.with(converted).columns());
+  }
+
+  /** Converts the values of a VALUES whose rows need no translation. */
   public static Plan converted(List<List<Expr>> rows, BiFunction<Integer, Expr, Expr> conversion) {
     return new ValuesTranslator(
             rows.stream().map(row -> new Project(Values.ONE_EMPTY_ROW, row)).toList())
         .converted(conversion);
   }
 
-  private Plan convertedRows(RelNode node, BiFunction<Integer, Expr, Expr> conversion) {
+  private Plan convertedRows(
+      RelNode node, BiFunction<Integer, Expr, Expr> conversion, boolean sorted) {
     return ValuesTranslator.isOne(node)
         ? values((LogicalProject) node).converted(conversion)
-        : convert(untyped(node, discreet), conversion);
+        : convert(untyped(node, sorted), conversion);
   }
 
   /** Whether a column of a {@link #result} has the collation "C", if its type has any. */

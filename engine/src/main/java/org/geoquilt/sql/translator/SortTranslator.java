@@ -57,6 +57,12 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         distinctOn().isEmpty()
             ? relations.translate(node.getInput(), ordered || picksInOrder)
             : distinct();
+    if (limited
+        && !picksInOrder
+        && relations.discreet()
+        && relations.bindings().mayFollowPlaces(untyped.plan())) {
+      return new SortTranslator(relations.discreetly(), node).translate(ordered);
+    }
     OrderedPlan input = untyped.typed();
     List<SortKey> order =
         PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());

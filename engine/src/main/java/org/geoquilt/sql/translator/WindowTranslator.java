@@ -22,8 +22,12 @@ import org.geoquilt.plan.WindowCall.Unit;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallMeaning.Bound;
 
-/** Adds window functions to a row. Neighbours with the same partition and order share a sort. */
-record WindowTranslator(RowScope row) {
+/**
+ * Adds window functions to a row. Neighbours with the same partition and order share a sort.
+ *
+ * @param discreet whether the order in which the partitions come must tell no place
+ */
+record WindowTranslator(RowScope row, boolean discreet) {
   private static final Set<String> BY_POSITION =
       Set.of("row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value");
 
@@ -63,7 +67,7 @@ record WindowTranslator(RowScope row) {
             : new Window(input, partition, order, row.inputOrder(), List.of(call));
     row.advance(window);
     if (sortsRows(how)) {
-      row.reorder(window.sortKeys());
+      row.reorder(discreet ? GroupOrder.ofPartitions(window) : window.sortKeys());
     }
     return PlanBuilder.lastColumn(window);
   }

@@ -169,7 +169,7 @@ final class WriteExecution {
     if (count <= LockClaim.MAX_ITEMS && Determinism.isDeterministic(changes.selection())) {
       Plan ids =
           new Project(
-              changes.plan(), List.of(PlanBuilder.columns(changes.plan()).get(changes.oldId())));
+              request.plan(), List.of(PlanBuilder.columns(request.plan()).get(changes.oldId())));
       drain(
           Optimizer.plan(ids, request.snapshot()),
           rows ->

@@ -63,6 +63,13 @@ public record Setting(
   public static final String RESULT_SHARD = "geoquilt.result_shard";
 
   /**
+   * Queries give their rows in the order of loading, as COPY TO does, so that a file of them tells
+   * no hidden place. Off by default because it sorts every result. Set it before rows are saved, as
+   * {@code query} does. See journal/bugs/copied-out-rows-follow-hidden-places.md.
+   */
+  static final String KEEP_ROW_ORDER = "geoquilt.keep_row_order";
+
+  /**
    * A version, a time or a snapshot's name: queries read the tables as they were then. It gains no
    * speed. Off by default because most writes are refused meanwhile. Set it to read the past. See
    * journal/history.md.
@@ -107,6 +114,7 @@ public record Setting(
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(LOAD_DIGEST, "", "(?s).{0,200}"),
               free(RESULT_SHARD, "", "|[1-9]\\d{0,3}/[1-9]\\d{0,3}"),
+              free(KEEP_ROW_ORDER, "off", ON_OR_OFF),
               free(SMALL_WRITE, "32768", "\\d{1,6}"),
               // Off, as in PostgreSQL. Turn it on in a session that must not write. There is no
               // gain to measure; see journal/bugs/isolation-level-is-not-kept.md.

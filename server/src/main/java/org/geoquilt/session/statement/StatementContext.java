@@ -73,6 +73,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   /** Whether what is being planned is the text of a view or a rule. */
   private final boolean defining;
 
+  private final boolean exportsRows;
+
   /** Whether a function of the session has been planned. */
   private boolean askedSession;
 
@@ -116,6 +118,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
                 : List.of());
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
+    // Shards are divided by place, and a sort would put all rows into the first.
+    exportsRows =
+        (statement instanceof Statement.CopyTo
+                || ((statement instanceof Statement.Query || statement instanceof Statement.Declare)
+                    && settings.keepsRowOrder()))
+            && settings.get(Setting.RESULT_SHARD).isEmpty();
     this.started = transaction.beginStatement();
     this.text = text;
     this.parameters = parameters;
@@ -318,6 +326,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public boolean isIdempotent(Expr.Call call) {
     return config.isIdempotent(call);
+  }
+
+  @Override
+  public boolean exportsRows() {
+    return exportsRows;
   }
 
   @Override

@@ -110,6 +110,15 @@ public final class StatementQueries {
       noteCopies(plan);
     }
     signals.callbacks().requireExact(plan);
+    return requestOn(snapshot, explaining || declaring ? plan : narrowed(plan, snapshot));
+  }
+
+  private Plan narrowed(Plan plan, Snapshot snapshot) {
+    return new LeadingRows(probe -> watched(services.driver().start(requestOn(snapshot, probe))))
+        .narrow(plan);
+  }
+
+  private QueryRequest requestOn(Snapshot snapshot, Plan plan) {
     return new QueryRequest(
         plan,
         snapshot,
