@@ -30,3 +30,16 @@ The first run of release 0.3 waited most for its host's processors. The mix's ra
 | of corrections | 741, 356, 583 | 494, 474, 354 |
 
 The first run of release 0.3 again waited most for its host. Without it, the load takes about a tenth longer, and the rest differs less than the runs do. No request failed, and no checked answer or write was wrong.
+
+## One worker
+
+`bench/one-worker --seed 6121 --traffic-seed 7703` ran by turns for release 0.3 and 91ec5abb, on an otherwise idle AMD EPYC. All answers were equal.
+
+| | release 0.3 | 91ec5abb |
+|---|--:|--:|
+| the mix, in queries a second | 521, 455, 499 | 496, 488, 493 |
+| with a late load every 2 s | 375, 297, 321 | 353, 317, 337 |
+| the held-out joins' geometric mean, in ms | 5.0, 5.7, 4.8 | 4.3, 5.0, 3.9 |
+
+The fixes cost a worker less than the runs differ. Before release 0.3, with the seeds 8317 and 9611, release 0.2 gave 100 to 120, 67 to 90, and 16.0 to 18.6 ms.
+The build beside it then gave 492 to 556, 406 to 432, and 4.5 to 5.0 ms, and the last runs of release 0.3 gave 5.5 times the mix of 0.2.
