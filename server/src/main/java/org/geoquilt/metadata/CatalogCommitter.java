@@ -135,7 +135,7 @@ record CatalogCommitter(
     List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
     alongside.addAll(AuditLog.store(request.audit()));
     if (change.restores()) {
-      alongside.add(LabelArchive.restoreMarker(lease.id(), commit.version()));
+      alongside.add(RestoreMarkers.creation(lease.id(), commit.version()));
     }
     return sendAndEnd(commit, lease, change, alongside).map(_ -> load);
   }

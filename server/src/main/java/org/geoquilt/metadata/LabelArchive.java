@@ -4,21 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
@@ -33,11 +32,8 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * heap; in a bucket it costs about sixty. No commit writes here.
  *
  * <p>One more entry holds the buckets' total size. Every change replaces it by compare-and-set, so
- * its revision both orders the writers and tells a reader whether its copy is current.
- *
- * <p>A backup's labels must appear together with its rows, but do not fit in one transaction of the
- * store. So they are added beforehand, with version 0 and the id of the restore, and count only
- * once the restore's commit has created its {@link #restoreMarker}.
+ * its revision both orders the writers and tells a reader whether its copy is current. {@link
+ * RestoreMarkers} say which of the records count.
  */
 final class LabelArchive {
   /** This is room for about 400,000 labels, and under half of the smallest catalog's limit. */
@@ -81,16 +77,6 @@ final class LabelArchive {
 
   private static String path(int bucket) {
     return SIZE + "-" + bucket;
-  }
-
-  private static String markerPath(long restore) {
-    return CatalogEntries.path(CatalogEntries.LABELS, "restore-" + restore);
-  }
-
-  /** Returns the step of a restore's commit that makes its labels count, as of this version. */
-  static StoreOperation restoreMarker(long restore, long version) {
-    byte[] data = CatalogEntries.encode(CatalogEntries.scalar(version));
-    return new StoreOperation.Create(markerPath(restore), data, false);
   }
 
   /** Fails with 53400 if the archive has more than so many bytes. */
@@ -177,7 +163,7 @@ final class LabelArchive {
         .flatMap(bucket -> bucket.getLoadsList().stream())
         .filter(load -> load.getLabel().equals(label))
         .findAny()
-        .flatMap(load -> committed(load, new HashMap<>()));
+        .flatMap(new RestoreMarkers(entries)::committed);
   }
 
   /** Returns every label that counts, in no order. */
@@ -196,65 +182,11 @@ final class LabelArchive {
       current = new Copy(revision.get(), buckets);
       copy = new SoftReference<>(current);
     }
-    Map<Long, Optional<Long>> restores = new HashMap<>();
+    RestoreMarkers restores = new RestoreMarkers(entries);
     return current.buckets().stream()
         .map(data -> EntryFormat.decode(SIZE, data, CatalogProto.LabelBucket.parser()))
         .flatMap(bucket -> bucket.getLoadsList().stream())
-        .flatMap(load -> committed(load, restores).stream());
-  }
-
-  /** Returns the record with its version, or nothing if its restore has not committed. */
-  Optional<CatalogProto.Load> committed(CatalogProto.Load load) {
-    return committed(load, new HashMap<>());
-  }
-
-  private Optional<CatalogProto.Load> committed(
-      CatalogProto.Load load, Map<Long, Optional<Long>> restores) {
-    if (load.getVersion() > 0) {
-      return Optional.of(load);
-    }
-    return attemptsIn(load)
-        .flatMap(
-            attempt ->
-                restores
-                    .computeIfAbsent(attempt.getId(), id -> entries.number(markerPath(id)))
-                    .map(version -> attempt.toBuilder().setVersion(version).build())
-                    .stream())
-        .min(Comparator.comparingLong(CatalogProto.Load::getVersion));
-  }
-
-  /** Returns the record of each restore that has sent this label. */
-  static Stream<CatalogProto.Load> attemptsIn(CatalogProto.Load stored) {
-    return Stream.concat(
-        Stream.of(stored.toBuilder().clearOtherRestores().build()),
-        stored.getOtherRestoresList().stream());
-  }
-
-  /**
-   * Returns a function that merges a stored record with that of an open restore. A record that
-   * counts stays as it is. Those of other open restores are kept too, since any one may commit.
-   */
-  BinaryOperator<CatalogProto.Load> restoreMerger() {
-    Map<Long, Boolean> open = new HashMap<>();
-    Map<Long, Optional<Long>> restores = new HashMap<>();
-    return (stored, added) -> {
-      if (stored.getVersion() > 0) {
-        return stored;
-      }
-      // Leases are read before markers, so a restore that has neither has failed.
-      List<CatalogProto.Load> others =
-          attemptsIn(stored)
-              .filter(each -> each.getId() != added.getId())
-              .filter(each -> open.computeIfAbsent(each.getId(), this::hasLease))
-              .toList();
-      return committed(stored, restores).isPresent()
-          ? stored
-          : added.toBuilder().addAllOtherRestores(others).build();
-    };
-  }
-
-  private boolean hasLease(long restore) {
-    return entries.store().read(CatalogEntries.path(CatalogEntries.WRITES, restore)).isPresent();
+        .flatMap(load -> restores.committed(load).stream());
   }
 
   /** Adds labels of one bucket together with those other steps, or does neither. */
@@ -269,7 +201,7 @@ final class LabelArchive {
    * Adds the labels of a restore that is still open. A label that counts already stays as it is.
    */
   void addRestored(Collection<CatalogProto.Load> loads) {
-    BinaryOperator<CatalogProto.Load> merger = restoreMerger();
+    RestoreMarkers restores = new RestoreMarkers(entries);
     loads.stream()
         .collect(groupingBy(load -> bucketOf(load.getLabel())))
         .forEach(
@@ -278,29 +210,45 @@ final class LabelArchive {
                     bucket,
                     labels -> {
                       for (CatalogProto.Load load : added) {
-                        labels.merge(load.getLabel(), load, merger);
+                        labels.merge(load.getLabel(), load, restores::merge);
                       }
                     }));
   }
 
   /**
-   * Removes the labels that were committed before this version, and those of restores that failed.
+   * Removes the labels that were committed before this version, those that a restore took back, and
+   * those of restores that failed.
    *
    * @param firstOpenId no write with a lower id is open, so a restore with one has ended
    */
   void forgetBefore(long version, long firstOpenId) {
-    Map<Long, Optional<Long>> restores = new HashMap<>();
+    RestoreMarkers restores = new RestoreMarkers(entries);
+    replaceAll(
+        stored ->
+            restores
+                .withoutTakenBack(stored)
+                .filter(
+                    load ->
+                        restores
+                            .committed(load)
+                            .map(found -> found.getVersion() >= version)
+                            .orElse(load.getId() >= firstOpenId)));
+  }
+
+  /** Lets the commit of an open restore free the labels of some versions. */
+  void takeBack(long restore, Range<Long> versions) {
+    RestoreMarkers restores = new RestoreMarkers(entries);
+    replaceAll(stored -> Optional.of(restores.takingBack(stored, restore, versions)));
+  }
+
+  private void replaceAll(Function<CatalogProto.Load, Optional<CatalogProto.Load>> edit) {
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       change(
           bucket,
           labels ->
-              labels
-                  .values()
-                  .removeIf(
-                      load ->
-                          committed(load, restores)
-                              .map(found -> found.getVersion() < version)
-                              .orElse(load.getId() < firstOpenId)));
+              List.copyOf(labels.keySet())
+                  .forEach(
+                      label -> labels.compute(label, (_, load) -> edit.apply(load).orElse(null))));
     }
   }
 

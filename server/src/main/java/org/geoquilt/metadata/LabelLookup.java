@@ -104,7 +104,8 @@ public final class LabelLookup {
   }
 
   private Optional<CatalogProto.Load> lastLoad(ProducerLabel label) {
-    return load(ProducerRecords.path(label.producer())).flatMap(archive::committed);
+    return load(ProducerRecords.path(label.producer()))
+        .flatMap(new RestoreMarkers(entries)::committed);
   }
 
   private Optional<CatalogProto.Load> load(String path) {

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,9 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.plan.PlanBuilder;
@@ -43,7 +45,7 @@ public final class LoadRecords {
     this.entries = entries;
     archive = new LabelArchive(entries);
     trimmer = new LoadTrimmer(entries, archive);
-    producers = new ProducerRecords(entries, archive, trimmer);
+    producers = new ProducerRecords(entries, trimmer);
   }
 
   public ProducerRecords producers() {
@@ -224,7 +226,8 @@ public final class LoadRecords {
 
   /** Does the same for labels that are no producer's, whatever their form. */
   public void restorePlain(long restore, List<LoadRecord> labelled) {
-    archive.checkRoom(2 * LabelArchive.QUOTA_BYTES);
+    // The labels that it takes back keep their room until it has committed.
+    archive.checkRoom(3 * LabelArchive.QUOTA_BYTES);
     archive.addRestored(pending(restore, labelled));
   }
 
@@ -254,24 +257,42 @@ public final class LoadRecords {
     long firstOpenId = leases.firstOpenId();
     trimmer.dropLabelledBefore(version);
     archive.forgetBefore(version, firstOpenId);
+    producers.deleteTakenBack();
   }
 
-  /** Forgets all labels and producers as of a snapshot, if that has no table to hold their rows. */
-  public void forgetIfEmpty(Snapshot snapshot) {
-    Namespace namespace = snapshot.namespace();
-    if (namespace.tables().stream()
-        .anyMatch(table -> table.storesRows() && !namespace.isTemporary(table))) {
+  /**
+   * Lets the commit of an open restore take back the loads whose rows are surely gone. Nothing
+   * records where rows were copied, so those are the loads that came after the last change to any
+   * of the tables that are left.
+   *
+   * @param left the tables that may hold the rows of loads, as of this version
+   */
+  public void takeBackLost(long restore, List<Table> left, long version) {
+    CatalogEntries.retryUntil(entries::catchUp);
+    List<LoadRecord> recent = recent();
+    Set<Long> oids = left.stream().map(Table::oid).collect(Collectors.toSet());
+    long lastChange =
+        LongStream.concat(
+                left.stream().mapToLong(table -> table.log().version()),
+                recent.stream()
+                    .filter(load -> !Collections.disjoint(load.tables(), oids))
+                    .mapToLong(LoadRecord::version))
+            .max()
+            .orElse(0);
+    // Where the producers stood is known only as far back as the records of loads go.
+    long after = lastChange == 0 ? 0 : Math.max(lastChange, trimmedThrough());
+    if (after >= version) {
       return;
     }
-    CatalogEntries.retryUntil(entries::catchUp);
+    Range<Long> lost = Range.openClosed(after, version);
+    producers.takeBack(restore, after, version);
     trimmer.archiveNow(
-        recent().stream()
-            .filter(load -> load.label() != null && load.version() <= snapshot.version())
+        recent.stream()
+            .filter(load -> load.label() != null && lost.contains(load.version()))
             .map(LoadRecord::version)
             .distinct()
             .toList());
-    forgetLabelsBefore(snapshot.version() + 1);
-    producers.forgetBefore(snapshot.version() + 1);
+    archive.takeBack(restore, lost);
   }
 
   /** See {@link LoadTrimmer#keepLast}. */

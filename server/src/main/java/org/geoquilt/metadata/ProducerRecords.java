@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -17,8 +19,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
  * The last load of each producer; see {@link ProducerLabel}. Each producer has one entry, which
- * every commit of its replaces. An entry from a backup has version 0, and counts from the commit of
- * its restore, as in the {@link LabelArchive}.
+ * every commit of its replaces. A restore changes the entries by {@link RestoreMarkers}.
  */
 public final class ProducerRecords {
   /** Their entries take about 5 MiB of each coordinator's heap. */
@@ -31,12 +32,10 @@ public final class ProducerRecords {
   private static final String DIRECTORY = CatalogEntries.TOP + "/producers";
 
   private final CatalogEntries entries;
-  private final LabelArchive archive;
   private final LoadTrimmer trimmer;
 
-  ProducerRecords(CatalogEntries entries, LabelArchive archive, LoadTrimmer trimmer) {
+  ProducerRecords(CatalogEntries entries, LoadTrimmer trimmer) {
     this.entries = entries;
-    this.archive = archive;
     this.trimmer = trimmer;
   }
 
@@ -96,14 +95,14 @@ public final class ProducerRecords {
    * @throws SqlException 40001 if the records of those loads are no longer kept
    */
   public SortedMap<String, Long> numbersAt(long version) {
+    RestoreMarkers restores = new RestoreMarkers(entries);
     List<CatalogProto.Load> latest =
         entries.values(paths(), CatalogProto.Load.parser()).stream()
-            .flatMap(
+            .flatMap(stored -> restores.counting(stored).stream())
+            .filter(
                 load ->
-                    archive
-                        .committed(load)
-                        .filter(counted -> load.getVersion() > 0 || counted.getVersion() <= version)
-                        .stream())
+                    load.getVersion() > 0
+                        || restores.committed(load).orElseThrow().getVersion() <= version)
             .toList();
     SortedMap<String, Long> numbers = new TreeMap<>();
     latest.stream()
@@ -123,8 +122,9 @@ public final class ProducerRecords {
   /** Returns the user to whom each producer belongs now, where that was recorded. */
   public Map<String, String> owners() {
     Map<String, String> owners = new HashMap<>();
+    RestoreMarkers restores = new RestoreMarkers(entries);
     entries.values(paths(), CatalogProto.Load.parser()).stream()
-        .flatMap(load -> archive.committed(load).stream())
+        .flatMap(load -> restores.committed(load).stream())
         .filter(CatalogProto.Load::hasAuthor)
         .forEach(load -> owners.put(labelOf(load).producer(), load.getAuthor().getUser()));
     return owners;
@@ -149,7 +149,8 @@ public final class ProducerRecords {
   }
 
   /**
-   * Stores the last of each producer's loads in a backup. A producer that is known stays as it is.
+   * Stores the last of each producer's loads in a backup. A producer that is known stays as it is,
+   * unless the restore takes it back.
    */
   void addRestored(List<CatalogProto.Load> loads) {
     Map<String, CatalogProto.Load> last = new TreeMap<>();
@@ -162,7 +163,7 @@ public final class ProducerRecords {
     if (!last.isEmpty()) {
       createDirectory();
     }
-    BinaryOperator<CatalogProto.Load> merger = archive.restoreMerger();
+    BinaryOperator<CatalogProto.Load> merger = new RestoreMarkers(entries)::merge;
     last.forEach(
         (producer, load) ->
             CatalogEntries.retryUntil(() -> tryRestore(path(producer), load, merger)));
@@ -179,8 +180,8 @@ public final class ProducerRecords {
     CatalogProto.Load merged = merger.apply(old, load);
     byte[] data = CatalogEntries.encode(merged);
     return merged.equals(old)
-        || LabelArchive.attemptsIn(old)
-            .filter(each -> each.getId() == load.getId())
+        || RestoreMarkers.attemptsIn(old)
+            .filter(each -> each.getVersion() == 0 && each.getId() == load.getId())
             .anyMatch(each -> labelOf(each).number() >= labelOf(load).number())
         || entries.apply(List.of(new StoreOperation.Replace(path, data, stored.get().revision())));
   }
@@ -213,23 +214,65 @@ public final class ProducerRecords {
         .isEmpty();
   }
 
-  /** Forgets the producers whose last loads came before this version. */
-  void forgetBefore(long version) {
+  /**
+   * Lets the commit of an open restore set the producers back to where they stood at one version,
+   * unless they go on after another. Where a restore has placed a producer in between, its earlier
+   * number is not known, so it goes back only if no load at all is to stay.
+   */
+  void takeBack(long restore, long after, long through) {
+    Map<String, Long> earlier = after == 0 ? Map.of() : numbersAt(after);
+    RestoreMarkers restores = new RestoreMarkers(entries);
+    replaceAll(
+        stored -> {
+          if (restores
+              .counting(stored)
+              .filter(last -> after == 0 || last.getVersion() > 0)
+              .isEmpty()) {
+            return Optional.of(stored);
+          }
+          CatalogProto.Load last = restores.counting(stored).orElseThrow();
+          CatalogProto.Load taken =
+              restores.takingBack(stored, restore, Range.openClosed(after, through));
+          String producer = labelOf(last).producer();
+          return Optional.of(
+              earlier.containsKey(producer)
+                  ? restores.merge(taken, position(restore, last, earlier.get(producer)))
+                  : taken);
+        });
+  }
+
+  private static CatalogProto.Load position(long restore, CatalogProto.Load last, long number) {
+    CatalogProto.Load.Builder position = CatalogProto.Load.newBuilder().setId(restore);
+    if (last.hasAuthor()) {
+      position.setAuthor(last.getAuthor());
+    }
+    return position.setLabel("producer:" + labelOf(last).producer() + ":" + number).build();
+  }
+
+  /** Deletes the records that restores have taken back. */
+  void deleteTakenBack() {
+    replaceAll(new RestoreMarkers(entries)::withoutTakenBack);
+  }
+
+  private void replaceAll(Function<CatalogProto.Load, Optional<CatalogProto.Load>> edit) {
     for (String path : paths()) {
       CatalogEntries.retryUntil(
           () ->
               entries
                   .read(path, CatalogProto.Load.parser())
-                  .filter(
-                      last ->
-                          archive
-                              .committed(last.value())
-                              .filter(load -> load.getVersion() < version)
-                              .isPresent())
-                  .map(
-                      last ->
-                          entries.apply(List.of(new StoreOperation.Delete(path, last.revision()))))
+                  .map(old -> tryReplace(path, old, edit.apply(old.value())))
                   .orElse(true));
     }
+  }
+
+  private boolean tryReplace(
+      String path, CatalogEntries.Read<CatalogProto.Load> old, Optional<CatalogProto.Load> next) {
+    return next.equals(Optional.of(old.value()))
+        || entries.apply(
+            List.of(
+                next.isEmpty()
+                    ? new StoreOperation.Delete(path, old.revision())
+                    : new StoreOperation.Replace(
+                        path, CatalogEntries.encode(next.get()), old.revision())));
   }
 }

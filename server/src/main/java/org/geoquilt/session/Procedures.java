@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Schema;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
@@ -26,6 +28,7 @@ import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Transaction;
+import org.geoquilt.session.statement.AddedSystems;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.system.AuditView;
@@ -92,8 +95,15 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         transaction.soleCommand().requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
-      case "system.forget_lost_loads/0" ->
-          services.catalog().loadRecords().forgetIfEmpty(services.catalog().latest());
+      case "system.forget_lost_loads/0" -> {
+        Load load = transaction.load("CALL");
+        load.noteRestore();
+        Snapshot latest = services.catalog().latest();
+        services
+            .catalog()
+            .loadRecords()
+            .takeBackLost(load.id(), tablesOfLoads(latest.namespace()), latest.version());
+      }
       case "system.create_snapshot/1" ->
           history.createSnapshot(arguments.getFirst().strip(), context.setting(Setting.AS_OF));
       case "system.create_snapshot/2" ->
@@ -160,6 +170,17 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         context.names().find(listed).isPresent()
             ? listed
             : TableName.ofListed(text, name -> text.equals(name.schema() + "." + name.name())));
+  }
+
+  /** Leaves out the list of reference systems, which GDAL and a restore fill unasked. */
+  private static List<Table> tablesOfLoads(Namespace namespace) {
+    return namespace.tables().stream()
+        .filter(table -> table.storesRows() && !namespace.isTemporary(table))
+        .filter(
+            table ->
+                table.schema() != Schema.PUBLIC.oid()
+                    || !table.name().equals(AddedSystems.TABLE.name()))
+        .toList();
   }
 
   /** Moves a table's sequences past a number. The backups of earlier releases call this. */

@@ -129,6 +129,72 @@ class RestoredLabelsTest extends RestoreFixture {
   }
 
   @Test
+  void testLoadsAfterTheLastChangeToAnyOtherTableAreTakenBack() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:raft:1");
+    trip.backUp(backup);
+    load("copied");
+    load("producer:raft:2");
+    sql.run("CREATE TABLE aside AS TABLE fixes");
+    load("uncopied");
+    load("producer:raft:3");
+    load("producer:kite:1");
+    sql.run("DROP TABLE fixes");
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add).run();
+    }
+
+    for (String stored : List.of("copied", "producer:raft:2")) {
+      assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
+    }
+    for (String lost : List.of("uncopied", "producer:raft:3", "producer:kite:1")) {
+      load(lost);
+    }
+    assertThat(remarks).hasSize(2);
+    assertThat(remarks.getFirst())
+        .endsWith("send them again: uncopied, producer:raft:3, producer:kite:1");
+    assertThat(remarks.getLast()).contains("stay committed", " copied", "producer:raft:2");
+    sql.run("CALL system.forget_producer('raft')");
+    sql.run("CALL system.forget_producer('kite')");
+  }
+
+  @Test
+  void testFeedWhoseLastLoadsHadNoRowsIsNotSetBack() throws Exception {
+    trip.backUp(backup);
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:idle:1");
+    try (SqlClient feed = new SqlClient(cluster.connect())) {
+      feed.run("SET geoquilt.load_label = 'producer:idle:2'");
+      feed.run("INSERT INTO fixes SELECT 1 WHERE false");
+    }
+    trip.restore(backup);
+
+    assertThatCode(() -> load("producer:idle:3")).doesNotThrowAnyException();
+    sql.run("CALL system.forget_producer('idle')");
+  }
+
+  @Test
+  void testRestoreThatFailsTakesNothingBack() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("spared");
+    load("producer:spared:1");
+    load("producer:spared:2");
+    sql.run("DROP TABLE fixes");
+    sql.run(
+        "BEGIN; CREATE TABLE fixes (n int); CALL system.forget_lost_loads();"
+            + " CALL system.restore_labels('producer:spared:1', '', '', '', '{}'); ROLLBACK");
+    sql.run("CALL system.forget_labels(0)");
+    sql.run("CREATE TABLE fixes (n int)");
+
+    for (String stored : List.of("spared", "producer:spared:2")) {
+      assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
+    }
+    load("producer:spared:3");
+    sql.run("CALL system.forget_producer('spared')");
+  }
+
+  @Test
   @KnownBug(name = "restore-keeps-later-labels", failsWith = "is already committed")
   void testLostLoadCanBeSentAgainBesideAnotherTable() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");

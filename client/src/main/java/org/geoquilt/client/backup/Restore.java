@@ -127,9 +127,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
-    if (selection.equals(RestoreSelection.EVERYTHING)) {
-      said.addAll(new LaterLoads(connection, manifest).takeBack());
-    }
+    boolean isFull = selection.equals(RestoreSelection.EVERYTHING);
+    LaterLoads laterLoads = new LaterLoads(connection, manifest);
+    Set<String> later = isFull ? laterLoads.takeBack() : Set.of();
     SavedLabel.restoreAll(connection, manifest.labels());
     manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
@@ -138,6 +138,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSystems);
     said.addAll(DefinitionRunner.messages(connection.getWarnings()));
     connection.commit();
+    if (isFull) {
+      said.addAll(laterLoads.report(later));
+    }
     said.forEach(remarks);
     return manifest;
   }

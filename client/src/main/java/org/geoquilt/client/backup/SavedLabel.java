@@ -91,9 +91,7 @@ public record SavedLabel(
     numbered.stream()
         .filter(each -> !each.rows.isEmpty())
         .forEach(each -> loads.put(each.label, each));
-    return Stream.concat(
-            numbered.stream().filter(each -> each.rows.isEmpty() && !each.plain),
-            unbrokenRuns(numbered))
+    return Stream.concat(numbered.stream().filter(SavedLabel::isPosition), unbrokenRuns(numbered))
         .map(
             each -> {
               SavedLabel last = loads.getOrDefault(each.label, each);
@@ -106,6 +104,11 @@ public record SavedLabel(
                   false);
             })
         .toList();
+  }
+
+  /** Whether it says where a producer stands. */
+  boolean isPosition() {
+    return rows.isEmpty() && !plain && PRODUCER.matcher(label).matches();
   }
 
   /** Returns the plain labels that count up from 1, so that their feed can go on as a producer. */
