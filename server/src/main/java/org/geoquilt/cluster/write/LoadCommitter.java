@@ -240,12 +240,20 @@ final class LoadCommitter {
     }
   }
 
-  /** Fails as the commit would, if its rows or keys conflict with what others have committed. */
+  /**
+   * Fails as the commit would, if its rows or keys conflict with what others have committed. The
+   * edits keep no note of that, since later statements may delete rows of the load's older base.
+   */
   void validateNow(Snapshot latest, LoadQueries queries) {
     List<StagedPart> staged = seal();
     if (needsQueries(latest)) {
       try (SnapshotPin pin = replicateAndPin(staged)) {
-        searchForConflicts(pin.snapshot(), queries);
+        Runnable forget = writes.savepoint();
+        try {
+          searchForConflicts(pin.snapshot(), queries);
+        } finally {
+          forget.run();
+        }
       }
     }
   }
