@@ -11,7 +11,7 @@ For the recheck, a `DELETE ... USING` is planned again as a join.
 
 **What differs on purpose.** PostgreSQL does not test a `NOT EXISTS` again, and so deletes a row that now has a partner. Geoquilt spares it.
 
-**Left.** An `EXISTS` is tested anew if a further subquery inside it reads the target. It keeps its partners even if it has a `WITH` of its own. The first becomes a dependent join, which shows no partners, and the algebra no longer shows the second. Their test is marked `nested-exists-differs-after-a-wait`.
+**Left at first.** An `EXISTS` with a further subquery or a `WITH` [was dealt with later](nested-exists-differs-after-a-wait.md).
 
 **Tests.** In `LockWaitsTest`, `testChangedRowIsNotMatchedWithANewPartnerInASubquery` and eleven statements of `testOnlySubqueriesThatAreJoinsKeepTheirPartners` failed without the fix. The expected rows come from PostgreSQL 15.
 

@@ -7,7 +7,7 @@
 **Cause.** Only `UPDATE` and `DELETE` had a recheck.
 
 **Fix.** `RowRecheck` narrows each action. A matched row keeps its partner by `ON`, and its clause is chosen anew. A row of the source counts as unmatched once its partner is gone or no longer fits.
-Where the new ids of its rows are [unknown](waiting-delete-takes-other-rows.md), or `ON` has a subquery that reads the source, it still runs again whole (`merge-with-a-subquery-runs-again-whole`).
+Where the new ids of its rows are [unknown](waiting-delete-takes-other-rows.md), it still runs again whole. A subquery in `ON` [was dealt with later](merge-with-a-subquery-runs-again-whole.md).
 
 **Test.** Five runs of `LockWaitsTest.testMergeTestsAgainOnlyTheRowsThatItMatched` failed without the fix.
 

@@ -24,6 +24,14 @@ class LockWaitsTest {
   private static final String INCREMENT = "UPDATE t SET n = n + 1";
   private static final String IMPATIENT = "SET LOCAL lock_timeout = 1; ";
 
+  private static final String NESTED_EXISTS =
+      "DELETE FROM t WHERE EXISTS (SELECT FROM plain p WHERE p.n = t.n"
+          + " AND EXISTS (SELECT FROM plain q WHERE q.id = t.id))";
+  private static final String NESTED_MERGE =
+      "MERGE INTO t USING plain p ON p.id = t.id AND EXISTS (SELECT FROM plain q WHERE q.id <= p.id)"
+          + " WHEN MATCHED THEN UPDATE SET n = 10 * t.n + p.n"
+          + " WHEN NOT MATCHED THEN INSERT VALUES (p.id, -p.n)";
+
   private SqlClient ann;
   private SqlClient bob;
   private SqlClient eve;
@@ -35,6 +43,8 @@ class LockWaitsTest {
           """
           CREATE TABLE plain (id int);
           CREATE FUNCTION rows_in_plain() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM plain';
+          CREATE FUNCTION rows_from(k bigint) RETURNS bigint LANGUAGE sql
+            AS 'SELECT count(*) FROM plain WHERE id >= k';
           CREATE FUNCTION itself(x int) RETURNS int LANGUAGE sql AS 'SELECT x'
           """);
     }
@@ -219,6 +229,9 @@ class LockWaitsTest {
             + "2|32",
         "UPDATE t SET n = (SELECT 10 * rows_in_plain() + p.n FROM plain p WHERE p.id = t.id) "
             + "# 1|31 2|32",
+        "UPDATE t SET n = rows_from((SELECT count(*) FROM plain)) # 1|2 2|2",
+        "UPDATE t SET n = rows_from((SELECT p.n FROM plain p WHERE p.id = t.id)) # 1|3 2|2",
+        "UPDATE t SET n = rows_from(rows_in_plain()) # 1|1 2|1",
         "UPDATE t SET n = (SELECT rows_in_plain()) # 1|2 2|2",
         "DELETE FROM t USING plain p WHERE p.id = t.id AND rows_in_plain() = 2 # 1|3 2|4",
         "UPDATE t SET n = (SELECT count(*) FROM plain) WHERE random() < 2 # 1|2 2|2",
@@ -288,28 +301,76 @@ class LockWaitsTest {
     assertThat(rowsOf("t")).isEqualTo(rows);
   }
 
+  @Test
+  void testExistsWithItsOwnWithIsTestedAnew() throws Exception {
+    testChangedRowIsJoinedOnlyToItsFormerPartners(
+        "DELETE FROM t WHERE EXISTS (WITH w AS (TABLE plain) SELECT FROM w WHERE w.n = t.n)", "");
+  }
+
+  @Test
+  @KnownBug(name = "nested-subquery-fails-after-a-wait", failsWith = "could not serialize")
+  void testExistsWithAFurtherQueryIsTestedAsInPostgresql() throws Exception {
+    testChangedRowIsJoinedOnlyToItsFormerPartners(NESTED_EXISTS, "1|2");
+  }
+
+  /** The plans of these statements do not show which row has matched which. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '#',
       value = {
-        "SELECT FROM plain p WHERE p.n = t.n AND EXISTS (SELECT FROM plain q WHERE q.id = t.id) # 1|2",
-        "WITH w AS (TABLE plain) SELECT FROM w WHERE w.n = t.n # ''"
+        "UPDATE t SET n = 2 # " + NESTED_EXISTS + " # 40001 # 1|2 2|2",
+        "UPDATE t SET n = 9 WHERE id = 1 # " + NESTED_EXISTS + " # ok # 1|9",
+        "UPDATE t SET n = n; DELETE FROM plain # " + NESTED_EXISTS + " # ok # ''",
+        "UPDATE t SET n = 5; DELETE FROM plain # " + NESTED_MERGE + " # ok # 1|51 2|52",
+        "UPDATE t SET id = 3 WHERE id = 1 # " + NESTED_MERGE + " # 40001 # 2|2 3|1",
+        "DELETE FROM t WHERE id = 1 # " + NESTED_MERGE + " # 40001 # 2|2"
       })
-  @KnownBug(name = "nested-exists-differs-after-a-wait", failsWith = "but was")
-  void testExistsWithAFurtherQueryIsTestedAsInPostgresql(String subquery, String rows)
-      throws Exception {
-    testChangedRowIsJoinedOnlyToItsFormerPartners(
-        "DELETE FROM t WHERE EXISTS (" + subquery + ")", rows);
+  void testWaiterFailsRatherThanGuessItsPartners(
+      String first, String second, String state, String rows) throws Exception {
+    testHolderCommitsWhateverTheWaiterWants(first, "COMMIT", second, state, rows);
   }
 
   @Test
-  @KnownBug(name = "merge-with-a-subquery-runs-again-whole", failsWith = "23505")
   void testMergeWithASubqueryInItsJoinMatchesNoLaterKey() throws Exception {
     testMergeTestsAgainOnlyTheRowsThatItMatched(
         "INSERT INTO t VALUES (3, 3)",
         "(VALUES (3, 0))",
         "AND EXISTS (SELECT FROM plain q WHERE q.id < p.id)",
         "23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'INSERT INTO t VALUES (3, 3)', 3, 23505, 1|1 2|2 3|3",
+    "DELETE FROM t WHERE id = 1, 1, ok, 1|0 2|2",
+    "UPDATE t SET id = 3 WHERE id = 1, 1, ok, 1|0 2|2 3|1",
+    "UPDATE t SET n = 5 WHERE id = 1, 1, ok, 1|6 2|2"
+  })
+  void testMergeThatMatchesAConstantKey(String first, int key, String state, String rows)
+      throws Exception {
+    String merge =
+        """
+        MERGE INTO t USING (SELECT 0 AS n) p ON t.id = %d
+        WHEN MATCHED THEN UPDATE SET n = t.n + 1 WHEN NOT MATCHED THEN INSERT VALUES (%<d, p.n)
+        """;
+    testHolderCommitsWhateverTheWaiterWants(first, "COMMIT", merge.formatted(key), state, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "rows_in_plain() # 3",
+        "rows_in_plain(), (SELECT count(*) FROM plain), (SELECT rows_in_plain()) # 3|2|2",
+        "rows_from(n - 3), (SELECT p.n FROM plain p WHERE p.id = t.id) # 3|1"
+      })
+  void testVolatileFunctionInReturningSeesTheHoldersOtherChanges(String list, String row)
+      throws Exception {
+    ann.run("BEGIN; UPDATE t SET n = 3; UPDATE plain SET n = 7; INSERT INTO plain VALUES (3, 3)");
+    Future<List<String>> waiting =
+        startWaiting(bob, INCREMENT + " WHERE id = 1 RETURNING " + list, 1);
+    ann.run("COMMIT");
+    assertThat(waiting.get()).containsExactly(row);
   }
 
   /** Such a subquery is computed for the distinct values that the outer rows have. */
@@ -581,6 +642,25 @@ class LockWaitsTest {
     Future<?> waiting = startWaiting(bob, "INSERT INTO large DEFAULT VALUES", 1);
     ann.run("COMMIT");
     assertThat(stateOf(waiting)).isEqualTo("23505");
+  }
+
+  /** A key that another has used since the snapshot makes the block look for conflicts early. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE large SET n = 7", "DELETE FROM large"})
+  void testEarlySearchForConflictsHidesNoneFromALaterStatement(String change) throws SQLException {
+    ann.run(
+        """
+        CREATE TABLE large (id int PRIMARY KEY, n int, geom geometry);
+        INSERT INTO large SELECT i, 0, ST_Point(i % 20, i / 20) FROM generate_series(1, 500) i
+        """);
+    ann.run(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE large SET n = 2 WHERE id % 2 = 0; TABLE large");
+    bob.run(change + " WHERE id % 2 = 1");
+    bob.run("INSERT INTO t VALUES (3, 3)");
+    bob.run("DELETE FROM t WHERE id = 3");
+    ann.run("INSERT INTO t VALUES (3, 0)");
+    assertThat(ann.failure("UPDATE large SET n = 1 WHERE id = 1; COMMIT")).isEqualTo("40001");
+    assertThat(bob.run("SELECT id FROM large WHERE n = 1")).isEmpty();
   }
 
   @Test

@@ -365,10 +365,14 @@ class TransactionsTest {
     assertThat(ann.run("TABLE scratch ORDER BY id")).containsExactly("0|-7", "2|-2");
 
     ann.run("CREATE SEQUENCE lasting");
+    ann.run("CREATE TEMP TABLE numbered (id int DEFAULT nextval('lasting'))");
+    ann.run("INSERT INTO numbered DEFAULT VALUES");
+    ann.run("BEGIN READ ONLY; INSERT INTO numbered VALUES (1); COMMIT");
     for (String write :
         List.of(
             "DELETE FROM plots",
             "TRUNCATE scratch",
+            "INSERT INTO numbered VALUES (50)",
             "INSERT INTO scratch (n) VALUES (nextval('lasting'))")) {
       assertThat(ann.failure("BEGIN READ ONLY; DELETE FROM scratch; " + write))
           .as(write)

@@ -246,21 +246,29 @@ final class OperandGrammar {
     List<Token> written = rest.subList(brackets, end - brackets);
     return nodes.headed(
         QueryGrammar.firstHeading(query),
-        nodes.writtenAs(written, (SqlCall) use(Use.SCALAR, null, List.of(), query)));
+        nodes.writtenAs(
+            written,
+            (SqlCall) use(new CallMeaning.Subquery(Use.SCALAR, null, false), List.of(), query)));
   }
 
   SqlNode subquery(Use use, String operator, List<SqlNode> compared) {
-    return use(use, operator, compared, tokens.bracketed(queries::query));
+    int first = 0;
+    while (tokens.peek(first).is("(")) {
+      first++;
+    }
+    CallMeaning.Subquery how =
+        new CallMeaning.Subquery(use, operator, tokens.peek(first).is("with"));
+    return use(how, compared, tokens.bracketed(queries::query));
   }
 
   /** Calcite sees EXISTS (SELECT ...): that has a scope of its own, and any number of columns. */
-  private SqlNode use(Use use, String operator, List<SqlNode> compared, SqlNode query) {
+  private SqlNode use(CallMeaning.Subquery how, List<SqlNode> compared, SqlNode query) {
     List<SqlNode> parts = new ArrayList<>(compared);
     SqlNode select = query instanceof SqlSelect ? query : nodes.selectAllFrom(query);
     parts.add(SqlStdOperatorTable.EXISTS.createCall(NodeFactory.NOWHERE, select));
-    if (operator != null) {
-      nodes.collations().noteCall(operator, parts);
+    if (how.operator() != null) {
+      nodes.collations().noteCall(how.operator(), parts);
     }
-    return nodes.call(new CallMeaning.Subquery(use, operator), parts);
+    return nodes.call(how, parts);
   }
 }

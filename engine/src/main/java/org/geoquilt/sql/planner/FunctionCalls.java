@@ -127,7 +127,7 @@ final class FunctionCalls {
       }
       return Optional.of(Expressions.coerce(arguments.getFirst(), arguments.get(1).type()));
     }
-    if (name.equals(RecheckMarks.VOLATILE_BODY) && arguments.isEmpty()) {
+    if (name.equals(RecheckMarks.VOLATILE_BODY) && arguments.size() <= 1) {
       return Optional.of(Expr.TRUE);
     }
     List<UserFunction> overloads = overloads(name);

@@ -157,9 +157,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
     boolean hasAlias = call.inFrom() && (after.accept("as") || after.atName());
     String label = hasAlias ? after.name() : body.function.bareName();
     String source =
-        bound.isEmpty()
-            ? ""
-            : "(SELECT %s) AS %s, LATERAL ".formatted(String.join(", ", bound), row);
+        bound.isEmpty() ? "" : "%s AS %s, LATERAL ".formatted(selection(bound, body, row), row);
     String rows = rows(body, label, source, values);
     if (!call.inFrom()) {
       return rows;
@@ -172,6 +170,17 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
             ? table
             : "(SELECT *, row_number() OVER () AS ordinality FROM " + table + " AS pg_rows)")
         + (hasAlias ? "" : " AS " + Quoting.name(label));
+  }
+
+  /** A subquery among the arguments keeps the caller's snapshot, even if the body does not. */
+  private String selection(List<String> arguments, FunctionBody body, String row) {
+    String values = "(SELECT " + String.join(", ", arguments) + ")";
+    Tokens written = new Tokens(Lexer.tokens(String.join(", ", arguments)));
+    return marksVolatile
+            && body.definition.isVolatile()
+            && (written.mentions("select") || written.mentions("table"))
+        ? "(SELECT * FROM %s AS %s WHERE %s(0))".formatted(values, row, RecheckMarks.VOLATILE_BODY)
+        : values;
   }
 
   /** Returns the position after a call and its WITH ORDINALITY, if it has one. */

@@ -224,7 +224,7 @@ final class StatementBindings implements Bindings {
     return iterates;
   }
 
-  /** Plans the query of an UPDATE or a DELETE, and marks what a wait for a lock must know of it. */
+  /** Plans a part of a change, and marks what a wait for a lock must know of it. */
   PlannedQuery changing(Supplier<PlannedQuery> planning) {
     recheckMarks = Optional.of(new RecheckMarks(functions::isVolatile));
     try {

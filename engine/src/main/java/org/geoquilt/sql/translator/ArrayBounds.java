@@ -191,9 +191,9 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
       case CallMeaning.Cast _ when type.element() != null ->
           of(operator, operands.getFirst()).startsAtZero() ? Kind.FROM_ZERO : Kind.FROM_ONE;
       case CallMeaning.Merged _, CallMeaning.DistinctOn _ -> of(operator, operands.getFirst());
-      case CallMeaning.Subquery(Use use, _) when use == Use.SCALAR ->
+      case CallMeaning.Subquery(Use use, _, _) when use == Use.SCALAR ->
           strongest(fields(operator, operands.getLast()));
-      case CallMeaning.Subquery(Use use, _) when use == Use.EXISTS -> Kind.NO_ARRAY;
+      case CallMeaning.Subquery(Use use, _, _) when use == Use.EXISTS -> Kind.NO_ARRAY;
       case CallMeaning.ArrayComparison _ -> Kind.NO_ARRAY;
       case CallMeaning.Function(String name)
           when IGNORE_BOUNDS.contains(name) || ZeroBasedArrays.usesPositions(name) ->

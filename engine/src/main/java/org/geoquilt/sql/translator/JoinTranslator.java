@@ -41,6 +41,7 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             .filter(
                 term ->
                     RelOptUtil.InputFinder.bits(term).length() <= width
+                        && !RecheckMarks.isMark(term)
                         && OpaqueCalls.count(term, JoinTranslator::waitsForJoin) == 0)
             .toList();
     terms.removeAll(early);

@@ -24,12 +24,18 @@ import org.geoquilt.sql.tree.CallSite;
  * join. Parts are known by their identity, because two mentions of a table have equal scans.
  */
 public final class RecheckMarks {
-  /** Names a condition that is always true, and marks the inlined body of a volatile function. */
+  /**
+   * Names a condition that is always true, and marks the inlined body of a volatile function. With
+   * an operand, it marks that call's arguments instead, which are the caller's.
+   */
   public static final String VOLATILE_BODY = CallSite.VOLATILE_BODY;
 
   private final Predicate<String> isVolatileFunction;
   private final Set<Plan> joinedSubqueries = Sets.newIdentityHashSet();
   private final Set<Plan> latestScans = Sets.newIdentityHashSet();
+
+  /** The scans among the arguments of calls whose bodies have not been noted yet. */
+  private final Set<Plan> argumentScans = Sets.newIdentityHashSet();
 
   /** The predicate tells whether a name is that of a volatile function in SQL. */
   public RecheckMarks(Predicate<String> isVolatileFunction) {
@@ -56,7 +62,10 @@ public final class RecheckMarks {
   /** Notes the rows that a WHERE with these terms filters. */
   void noteWhere(List<RexNode> terms, Plan rows) {
     if (marksBody(terms)) {
-      Scan.allIn(rows).forEach(latestScans::add);
+      Scan.allIn(rows).filter(scan -> !argumentScans.contains(scan)).forEach(latestScans::add);
+      Scan.allIn(rows).forEach(argumentScans::remove);
+    } else if (terms.stream().anyMatch(RecheckMarks::isMark)) {
+      Scan.allIn(rows).forEach(argumentScans::add);
     }
   }
 
@@ -69,26 +78,32 @@ public final class RecheckMarks {
     }
   }
 
+  /** A mark must stay in its own WHERE, though it reads no row. */
+  static boolean isMark(RexNode term) {
+    return OpaqueCalls.isFunction(term, VOLATILE_BODY);
+  }
+
   private static boolean marksBody(List<RexNode> terms) {
-    return terms.stream().anyMatch(term -> OpaqueCalls.isFunction(term, VOLATILE_BODY));
+    return terms.stream().anyMatch(term -> isMark(term) && OpaqueCalls.operands(term).isEmpty());
   }
 
   /**
    * PostgreSQL 15 makes a join of an IN whose subquery reads no outer row, and of an EXISTS that
-   * reads one only in its WHERE. The comparison or that WHERE must not be volatile.
+   * reads one only in its WHERE and has no WITH. The comparison or that WHERE must not be volatile.
    */
   private boolean isPulledUp(RexNode term) {
-    if (!(OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery(CallMeaning.Use use, _))) {
+    if (!(OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery how)) {
       return false;
     }
     RexNode closure = OpaqueCalls.operands(term).getLast();
     RelNode query = ((CallMeaning.Closure) OpaqueCalls.meaning(closure)).query();
-    return switch (use) {
+    return switch (how.use()) {
       case ANY ->
           OpaqueCalls.operands(closure).isEmpty()
               && OpaqueCalls.count(OpaqueCalls.operands(term).getFirst(), this::isVolatile) == 0;
       case EXISTS ->
-          selection(query) instanceof LogicalFilter where
+          !how.hasWith()
+              && selection(query) instanceof LogicalFilter where
               && !hasCall(where.getInput(), CallMeaning.Captured.class::isInstance)
               && OpaqueCalls.count(where.getCondition(), this::isVolatile) == 0;
       case ALL, ARRAY, SCALAR -> false;

@@ -77,7 +77,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     if (OpaqueCalls.isFunction(term, "not")) {
       return filtered(OpaqueCalls.operands(term).getFirst(), !negated, clause);
     }
-    if (OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery(Use use, _)
+    if (OpaqueCalls.meaning(term) instanceof CallMeaning.Subquery(Use use, _, _)
         && use != Use.SCALAR
         && use != Use.ARRAY) {
       Prepared test = prepare(term, use != Use.EXISTS && negated != (use == Use.ALL));
@@ -165,7 +165,8 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
                         : compared.get(i))
             .toList();
     CallMeaning.Subquery collated =
-        new CallMeaning.Subquery(how.use(), expressions.variant(how.operator(), call, sought));
+        new CallMeaning.Subquery(
+            how.use(), expressions.variant(how.operator(), call, sought), how.hasWith());
     return new Prepared(
         Use.ANY, how.use() == Use.ALL, subquery, comparison(collated, sought, inner), List.of());
   }

@@ -105,8 +105,12 @@ public sealed interface CallMeaning {
   record Windowed(Aggregation function, int partitionCount, List<Direction> order, Frame frame)
       implements CallMeaning {}
 
-  /** For ANY and ALL the value to compare, then the query. The others have no operator. */
-  record Subquery(Use use, String operator) implements CallMeaning {}
+  /**
+   * For ANY and ALL the value to compare, then the query. The others have no operator.
+   *
+   * @param hasWith whether the query has a WITH of its own, which its algebra no longer shows
+   */
+  record Subquery(Use use, String operator, boolean hasWith) implements CallMeaning {}
 
   /**
    * Inside a subquery, an aggregate that belongs to a query around it, numbered within the

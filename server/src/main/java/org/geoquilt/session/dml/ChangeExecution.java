@@ -1,8 +1,10 @@
 package org.geoquilt.session.dml;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
@@ -124,12 +126,13 @@ public final class ChangeExecution {
    * @param required the ids of the rows that a MERGE must change, if a policy might forbid that
    */
   private record Actions(List<PlannedChange> writes, Optional<Plan> required) {
-    Optional<Actions> narrowedBy(RowRecheck recheck) {
-      List<PlannedChange> narrowed =
-          writes.stream().flatMap(write -> recheck.narrow(write).stream()).toList();
-      return narrowed.size() < writes.size()
-          ? Optional.empty()
-          : Optional.of(new Actions(narrowed, required.map(recheck::narrowIds)));
+    Actions narrowedBy(RowRecheck recheck) {
+      return new Actions(
+          writes.stream().map(recheck::narrow).toList(), required.map(recheck::narrowIds));
+    }
+
+    Stream<Plan> plans() {
+      return writes.stream().map(write -> write.changes().plan());
     }
   }
 
@@ -152,20 +155,33 @@ public final class ChangeExecution {
     undo.run();
     returning.ifPresent(Returning::clear);
     context.invalidShapes().reset();
-    RowRecheck recheck = new RowRecheck(change, table, outdated.candidates().get(), before);
+    RowRecheck recheck =
+        new RowRecheck(
+            change,
+            table,
+            outdated.candidates().get(),
+            new EarlierTables(before),
+            new ArrayList<>());
     Actions again = recheck.otherForm().map(this::planActions).orElse(first);
-    Optional<Actions> narrowed = again.narrowedBy(recheck);
+    Actions narrowed = again.narrowedBy(recheck);
     transaction.moveToLatestSnapshot();
-    Optional<Snapshot> snapshot = recheck.snapshotFor(again.writes(), transaction.contents());
+    Optional<Snapshot> snapshot = recheck.before().beside(transaction.contents(), again.plans());
     long[] untouched = recheck.candidates().untouched();
-    if (narrowed.isPresent()
-        && snapshot.isPresent()
+    if (snapshot.isPresent()
         && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
+      recheck.doubts().forEach(rows -> requireNone(rows, snapshot));
       WrittenItems rewritten = new WrittenItems(table.id());
-      count = load.recording(rewritten, prepareActions(narrowed.get(), snapshot.get(), returning));
+      count = load.recording(rewritten, prepareActions(narrowed, snapshot.get(), returning));
       isOutdated = locks.finishChange(rewritten, skipped) instanceof StatementLocks.Outdated;
     }
     return count;
+  }
+
+  private void requireNone(Plan rowsInDoubt, Optional<Snapshot> snapshot) {
+    Plan first = new Limit(rowsInDoubt, 0, 1);
+    if (DmlStatements.drain(DmlStatements.run(context, first, snapshot), checkpoint, _ -> {}) > 0) {
+      throw StatementLocks.concurrentUpdate();
+    }
   }
 
   private PlannedChange plan(Statement.Change change) {

@@ -50,8 +50,8 @@ final class ColumnNumbering {
   /** The sequence that fills a column, by the column's position. */
   private final SortedMap<Integer, Sequence> drawn = new TreeMap<>();
 
-  /** The sequences that neither the table's owner nor the writer may set, by their oids. */
-  private final Map<Long, Sequence> foreign = new HashMap<>();
+  /** The oids of the sequences that neither the table's owner nor the writer may set. */
+  private final Set<Long> foreign = new HashSet<>();
 
   /** What a parallel write has drawn for each column. Its next attempt uses the numbers again. */
   private final Map<Integer, SequenceCounters.Draw> reserved = new HashMap<>();
@@ -79,7 +79,7 @@ final class ColumnNumbering {
         .flatMap(column -> table.sequenceOf(column).flatMap(namespace::sequence).stream())
         .filter(each -> !owner.owns(each) && !owner.has(Privilege.UPDATE, each))
         .filter(each -> !context.rights().authority().has(Privilege.UPDATE, each))
-        .forEach(each -> foreign.put(each.oid(), each));
+        .forEach(each -> foreign.add(each.oid()));
   }
 
   /** Numbers the omitted columns whose default is the next value of a sequence, as COPY does. */
@@ -164,7 +164,7 @@ final class ColumnNumbering {
     if (sequence.isEmpty()) {
       return;
     }
-    checkCanMove(sequence.get().oid(), values);
+    checkCanMove(sequence.get(), values);
     if (isAssigned.test(column.name())) {
       load.givenValues().add(sequence.get().oid(), values);
     } else {
@@ -176,20 +176,26 @@ final class ColumnNumbering {
    * Keys rely on a sequence having passed all stored values, so one that it may not pass is
    * refused.
    */
-  private void checkCanMove(long oid, GivenValues values) {
-    Sequence sequence = foreign.get(oid);
-    if (sequence != null) {
-      SequencePosition position = context.positionOf(sequence);
-      long furthest = values.furthest(sequence.options());
-      if (sequence.options().precedes(position.last(), furthest)
-          || (furthest == position.last() && !position.called())) {
-        throw new SqlException(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            Authority.denied(sequence).getMessage(),
-            "A value beyond its position would move it. Drop the column's default.",
-            null);
-      }
+  private void checkCanMove(Sequence sequence, GivenValues values) {
+    if (context.transaction().isReadOnly()
+        && !namespace.isTemporary(sequence)
+        && isMovedBy(sequence, values)) {
+      context.transaction().requireWritable("a change of sequence " + sequence.name());
     }
+    if (foreign.contains(sequence.oid()) && isMovedBy(sequence, values)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          Authority.denied(sequence).getMessage(),
+          "A value beyond its position would move it. Drop the column's default.",
+          null);
+    }
+  }
+
+  private boolean isMovedBy(Sequence sequence, GivenValues values) {
+    SequencePosition position = context.positionOf(sequence);
+    long furthest = values.furthest(sequence.options());
+    return sequence.options().precedes(position.last(), furthest)
+        || (furthest == position.last() && !position.called());
   }
 
   /** A fresh number is new only to a column that the sequence has always heard the values of. */

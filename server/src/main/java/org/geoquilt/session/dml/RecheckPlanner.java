@@ -3,16 +3,19 @@ package org.geoquilt.session.dml;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -27,7 +30,7 @@ import org.geoquilt.sql.translator.RecheckMarks;
  * the candidates, and all other scans read the earlier snapshot. A candidate is joined only to
  * partners that it had before, so the terms of a join must hold for both of its versions. That
  * applies to FROM, USING and the subqueries that {@link RecheckMarks} names. Other subqueries and
- * policies are tested anew.
+ * policies are tested anew. Where a plan does not show the partners, it names the rows in doubt.
  */
 final class RecheckPlanner {
   /** The origin of a column of another table in FROM or USING. */
@@ -61,10 +64,18 @@ final class RecheckPlanner {
   /** Tells the terms that are tested only for the latest version, whatever they compare. */
   private final Predicate<Expr> isTestedAnew;
 
+  /** Takes the plans for the rows that may have had other partners before. */
+  private final Consumer<Plan> doubts;
+
   /** The scan whose rows the statement changes. It is null until it is found. */
   private Scan target;
 
-  RecheckPlanner(RowVersions versions, Optional<RecheckMarks> marks, Predicate<Expr> isTestedAnew) {
+  RecheckPlanner(
+      RowVersions versions,
+      Optional<RecheckMarks> marks,
+      Predicate<Expr> isTestedAnew,
+      Consumer<Plan> doubts) {
+    this.doubts = doubts;
     this.versions = versions;
     this.marks = marks;
     this.isTestedAnew = isTestedAnew;
@@ -79,22 +90,38 @@ final class RecheckPlanner {
 
   /**
    * Rewrites the INSERT of a MERGE, whose topmost anti-join drops the source's rows that have a
-   * match. It returns nothing if that join does not show the target's ids.
+   * match. If that join does not show the target's ids, the earlier matches stand, unless a
+   * candidate has changed in what the plan reads of it.
    */
-  Optional<Plan> planUnmatched(Plan rows) {
+  Plan planUnmatched(Plan rows) {
     int id = versions.table().columns().size();
     return Stream.iterate(rows, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
         .filter(step -> step instanceof Join join && join.kind() == JoinKind.ANTI)
-        .map(join -> join.inputs().getLast())
+        .map(join -> matches((Join) join))
         .findFirst()
         .filter(stored -> id < PlanBuilder.width(stored))
-        .flatMap(stored -> narrow(stored, id).map(latest -> unmatched(rows, stored, latest, id)));
+        .flatMap(stored -> narrow(stored, id).map(latest -> unmatched(rows, stored, latest, id)))
+        .orElseGet(() -> withEarlierMatches(rows));
+  }
+
+  /** If ON does not read the source, the join looks only for the first match. */
+  private static Plan matches(Join join) {
+    return join.right() instanceof Limit first ? first.input() : join.right();
+  }
+
+  private Plan withEarlierMatches(Plan rows) {
+    doubts.accept(
+        versions.goneOrChangedIn(
+            Scan.allIn(ColumnPruning.apply(rows))
+                .filter(scan -> scan.table() == versions.table().id())
+                .flatMap(scan -> scan.columns().stream())));
+    return versions.earlier(rows);
   }
 
   /** A row of the source is still matched by a row that is no candidate, or that has kept it. */
   @SuppressWarnings("ReferenceEquality")
   private Plan unmatched(Plan plan, Plan stored, Narrowed latest, int id) {
-    if (!(plan instanceof Join join && join.right() == stored)) {
+    if (!(plan instanceof Join join && matches(join) == stored)) {
       return plan instanceof Scan
           ? versions.earlier(plan)
           : plan.mapInputs(input -> unmatched(input, stored, latest, id));
@@ -185,18 +212,31 @@ final class RecheckPlanner {
 
   private Narrowed joinAsLeft(Join join, Narrowed left, int id) {
     // A dependent join computes its right side anew, from the values of the target's rows.
+    boolean isPulledUp = marks.filter(known -> known.keepsPartners(join)).isPresent();
     boolean hasPartners =
-        !readsTarget(join.right())
-            && (join.kind() == JoinKind.INNER
-                || marks.filter(known -> known.keepsPartners(join)).isPresent());
+        !readsTarget(join.right()) && (join.kind() == JoinKind.INNER || isPulledUp);
     Plan right = hasPartners ? versions.earlier(join.right()) : asBefore(join.right());
     Join joined = new Join(join.kind(), left.plan(), right, join.condition());
     if (!hasPartners) {
+      if (isPulledUp) {
+        doubts.accept(versions.changedIn(columnsRead(join.condition(), left), joined, id));
+      }
       return left.extendedTo(joined, COMPUTED);
     }
     return join.kind() == JoinKind.SEMI
         ? new Narrowed(semiJoinKeepingPartners(joined, left, id), left.origins())
         : keepingPartners(left.extendedTo(joined, PARTNER), id, join.condition());
+  }
+
+  /** Returns the columns of the target on which a join's condition may depend. */
+  private Stream<Integer> columnsRead(Expr condition, Narrowed left) {
+    List<Integer> origins =
+        condition.inputs().get(0, left.origins().size()).stream()
+            .mapToObj(left.origins()::get)
+            .toList();
+    return origins.contains(COMPUTED)
+        ? target.columns().stream()
+        : origins.stream().filter(origin -> origin != PARTNER).map(target.columns()::get);
   }
 
   private Narrowed joinAsRight(Join join, Narrowed right, int id) {
@@ -274,8 +314,6 @@ final class RecheckPlanner {
     if (readsTarget(scan)) {
       return versions.onlyTested(scan, scan.columns().indexOf(Scan.ROW_ID));
     }
-    return marks.filter(known -> known.readsLatestRows(scan)).isPresent()
-        ? scan
-        : versions.earlier(scan);
+    return versions.before().read(scan, marks);
   }
 }

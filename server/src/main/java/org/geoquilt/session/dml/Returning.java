@@ -5,9 +5,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -17,9 +19,11 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.RecheckMarks;
 
 /**
  * Computes RETURNING. It keeps the columns that the list reads, of each changed row, and evaluates
@@ -40,6 +44,9 @@ final class Returning {
   /** What subqueries in the list see. It is empty if the list reads only the changed row. */
   private final Optional<Snapshot> snapshot;
 
+  /** The committed version with which the statement has begun. */
+  private final long firstVersion;
+
   private final List<Batch> changed = new ArrayList<>();
   private long bytes;
 
@@ -48,6 +55,7 @@ final class Returning {
     this.context = context;
     this.list = list;
     this.table = table;
+    firstVersion = context.transaction().base().version();
 
     ofTable = context.plan(list);
     Optional<List<Expr>> values = valuesOfOneRow(ofTable.plan());
@@ -122,12 +130,8 @@ final class Returning {
     List<Batch> results = new ArrayList<>();
     bytes = 0;
     for (Batch rows : changed) {
-      Plan plan =
-          context
-              .plan(new Statement.OverRows(table.columns(), List.of(rows), list.ofRows()))
-              .plan();
       DmlStatements.drain(
-          DmlStatements.run(context, plan, snapshot),
+          run(context.plan(new Statement.OverRows(table.columns(), List.of(rows), list.ofRows()))),
           checkpoint,
           result -> {
             results.add(result.flat());
@@ -135,5 +139,27 @@ final class Returning {
           });
     }
     return results;
+  }
+
+  /** A volatile function sees what its statement has waited for, though a subquery does not. */
+  private BatchSource run(PlannedQuery query) {
+    Transaction transaction = context.transaction();
+    Optional<RecheckMarks> marks = query.recheckMarks();
+    if (snapshot.isEmpty()
+        || transaction.base().version() == firstVersion
+        || marks.stream()
+            .noneMatch(known -> Scan.allIn(query.plan()).anyMatch(known::readsLatestRows))) {
+      return DmlStatements.run(context, query.plan(), snapshot);
+    }
+    EarlierTables earlier = new EarlierTables(snapshot.get());
+    Stream<Plan> ofSubqueries =
+        Scan.allIn(query.plan())
+            .filter(scan -> !marks.get().readsLatestRows(scan))
+            .map(Plan.class::cast);
+    Snapshot both =
+        earlier
+            .beside(transaction.contents(), ofSubqueries)
+            .orElseThrow(StatementLocks::concurrentUpdate);
+    return DmlStatements.run(context, earlier.read(query.plan(), marks), Optional.of(both));
   }
 }

@@ -2,14 +2,11 @@ package org.geoquilt.session.dml;
 
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.catalog.Namespace;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.RecheckMarks;
 
@@ -18,13 +15,14 @@ import org.geoquilt.sql.translator.RecheckMarks;
  * rows that it had found, in their latest versions. Its subqueries and joins still read the tables
  * as they were when it began.
  *
- * @param before all that the statement then saw, which must stay pinned
+ * @param doubts collects plans for the rows of which it cannot tell what PostgreSQL would do
  */
 record RowRecheck(
     Statement.Change statement,
     Table table,
     StatementLocks.Candidates candidates,
-    Snapshot before) {
+    EarlierTables before,
+    List<Plan> doubts) {
   /**
    * Returns the statement in the form whose plan is to be narrowed, if that is not the first plan.
    * That has USING as a subquery, in which a row's partners may be out of sight.
@@ -36,18 +34,17 @@ record RowRecheck(
         : Optional.empty();
   }
 
-  /** Returns one action of the statement as it must run again, or nothing if it cannot. */
-  Optional<PlannedChange> narrow(PlannedChange action) {
+  /** Returns one action of the statement as it must run again. */
+  PlannedChange narrow(PlannedChange action) {
     RowChanges changes = action.changes();
     RecheckPlanner planner =
         planner(action.marks(), !isMerge() && !Determinism.isDeterministic(changes.selection()));
     if (!changes.removes()) {
-      return planner.planUnmatched(changes.plan()).map(action::withPlan);
+      return action.withPlan(planner.planUnmatched(changes.plan()));
     }
     Plan rows = planner.plan(changes.plan(), changes.oldId());
-    return Optional.of(
-        action.withPlan(
-            otherForm().isPresent() ? PlanBuilder.onePerKey(rows, changes.oldId()) : rows));
+    return action.withPlan(
+        otherForm().isPresent() ? PlanBuilder.onePerKey(rows, changes.oldId()) : rows);
   }
 
   /** Narrows a plan that gives only ids of the target's rows. */
@@ -59,7 +56,8 @@ record RowRecheck(
     return new RecheckPlanner(
         new RowVersions(table, candidates, before, choosesAgain),
         marks,
-        term -> isMerge() && choosesClause(term));
+        term -> isMerge() && choosesClause(term),
+        doubts::add);
   }
 
   private boolean isMerge() {
@@ -73,42 +71,5 @@ record RowRecheck(
         && arguments.getFirst() instanceof Expr.Call first
         && first.function().equals("case")
         && arguments.stream().skip(1).allMatch(Expr.Constant.class::isInstance);
-  }
-
-  /**
-   * Returns the snapshot on which these actions run again: the latest, and without names the tables
-   * as they were. There is none if one of those has been altered or truncated meanwhile.
-   */
-  Optional<Snapshot> snapshotFor(List<PlannedChange> actions, Snapshot latest) {
-    List<Table> read =
-        actions.stream()
-            .flatMap(action -> Scan.allIn(action.changes().plan()))
-            .map(Scan::table)
-            .distinct()
-            .flatMap(id -> before.table(id).stream())
-            .toList();
-    if (!read.stream()
-        .allMatch(
-            then -> latest.table(then.id()).filter(now -> continues(now, then)).isPresent())) {
-      return Optional.empty();
-    }
-    Namespace all =
-        latest.namespace().replace(List.of(), read.stream().map(RowRecheck::nameless).toList());
-    return Optional.of(latest.withNamespace(all));
-  }
-
-  private static boolean continues(Table now, Table then) {
-    return now.log().floor() == then.log().floor()
-        && now.identity().equals(then.identity())
-        && now.columns().equals(then.columns())
-        && now.rules().equals(then.rules());
-  }
-
-  private static Table nameless(Table table) {
-    long id = table.id() | RowVersions.BEFORE;
-    return table
-        .withId(id)
-        .withRules(List.of())
-        .withIdentity(table.identity().withOid(id).inSchema(id));
   }
 }

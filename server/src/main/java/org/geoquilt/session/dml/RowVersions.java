@@ -2,7 +2,9 @@ package org.geoquilt.session.dml;
 
 import java.util.Collections;
 import java.util.List;
-import org.geoquilt.catalog.Snapshot;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -23,15 +25,11 @@ import org.geoquilt.plan.Values;
  * Makes plans for the two versions of the rows that a {@link RowRecheck} tests: the one that the
  * statement has found, and the latest.
  *
- * @param before all that the statement saw at first
  * @param choosesAgain whether it tests all rows that it saw and that are unchanged, beside the
  *     candidates. A condition like {@code random() < 0.5} would otherwise thin out its own choice
  */
 record RowVersions(
-    Table table, StatementLocks.Candidates candidates, Snapshot before, boolean choosesAgain) {
-  /** Marks the id of a table as it was before. No id of a storage has this bit. */
-  static final long BEFORE = 1L << 60;
-
+    Table table, StatementLocks.Candidates candidates, EarlierTables before, boolean choosesAgain) {
   /** Keeps a plan over the latest rows to those that are tested. */
   Plan onlyTested(Plan rows, int id) {
     return equiJoin(JoinKind.SEMI, rows, id, formerAndLatestIds(), 1);
@@ -56,9 +54,43 @@ record RowVersions(
 
   /** Makes all the scans of a plan read the earlier snapshot. */
   Plan earlier(Plan plan) {
-    return plan instanceof Scan scan && before.table(scan.table()).isPresent()
-        ? new Scan(scan.table() | BEFORE, scan.name(), scan.columns(), scan.types(), scan.filter())
-        : plan.mapInputs(this::earlier);
+    return before.read(plan);
+  }
+
+  /** Keeps a plan over the latest rows to those in which one of these columns has changed. */
+  Plan changedIn(Stream<Integer> columns, Plan rows, int id) {
+    List<Integer> compared =
+        columns
+            .filter(column -> column >= 0 && column < table.columns().size())
+            .distinct()
+            .toList();
+    Scan scan =
+        new Scan(
+            table.id(),
+            table.name(),
+            PlanBuilder.concat(compared, List.of(Scan.ROW_ID)),
+            PlanBuilder.concat(
+                compared.stream().map(column -> table.columns().get(column).type()).toList(),
+                List.of(Type.BIGINT)),
+            Expr.TRUE);
+    Plan pairs = withFormerVersions(scan, compared.size(), scan);
+    // Not every type has an equality, and a subquery can tell 1.0 from 1.00.
+    IntFunction<Expr> text = at -> Expressions.cast(PlanBuilder.columns(pairs).get(at), Type.TEXT);
+    List<Expr> same =
+        IntStream.range(0, compared.size())
+            .mapToObj(
+                at ->
+                    Expressions.call(
+                        "is_not_distinct_from",
+                        text.apply(at),
+                        text.apply(compared.size() + 1 + at)))
+            .toList();
+    return equiJoin(JoinKind.ANTI, rows, id, PlanBuilder.filter(pairs, same), compared.size());
+  }
+
+  /** Gives the candidates that are gone, or in which one of these columns has changed. */
+  Plan goneOrChangedIn(Stream<Integer> columns) {
+    return changedIn(columns, formerAndLatestIds(), 1);
   }
 
   private Plan formerAndLatestIds() {

@@ -180,7 +180,7 @@ final class StatementLocks {
     transaction.locks().settle();
   }
 
-  private static SqlException concurrentUpdate() {
+  static SqlException concurrentUpdate() {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access: another transaction has changed the same row",

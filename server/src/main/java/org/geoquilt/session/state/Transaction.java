@@ -280,7 +280,7 @@ public final class Transaction implements AutoCloseable {
     return soleCommand;
   }
 
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return settings.isReadOnly();
   }
 
