@@ -60,6 +60,33 @@ class CompoundChangesTest {
     assertThat(ann.run("SELECT batch FROM t")).containsExactly("1", "1", "1");
   }
 
+  /** The two proposals of that key lie in different chunks. */
+  @Test
+  void testUpsertInsertsAKeyThatItHasFreedLongBefore() throws SQLException {
+    ann.run(
+        """
+        INSERT INTO t SELECT 2 + i % 70000, 7 FROM generate_series(0, 70000) i
+        ON CONFLICT (id) DO UPDATE SET id = -excluded.batch - nextval('s')
+        """);
+
+    assertThat(ann.run("SELECT * FROM t WHERE id <= 2 ORDER BY id"))
+        .containsExactly("-8|0", "1|0", "2|7");
+  }
+
+  @Test
+  void testAllClausesOfAMergeReadOneTime() throws SQLException {
+    ann.run("CREATE TABLE u AS SELECT id, 0 AS n FROM generate_series(1, 50000) id");
+    ann.run(
+        """
+        MERGE INTO u USING generate_series(1, 50000) i ON id = i
+        WHEN MATCHED AND extract(microseconds FROM clock_timestamp())::int % 1000 = id % 1000
+        THEN UPDATE SET n = 1 WHEN MATCHED THEN UPDATE SET n = 2
+        """);
+
+    assertThat(ann.run("SELECT count(*), count(DISTINCT id), min(n) > 0 FROM u"))
+        .containsExactly("50000|50000|t");
+  }
+
   @Test
   void testRecursionDoesNotSeeTheRowsThatItsUpsertInserts() throws SQLException {
     ann.run(

@@ -181,6 +181,7 @@ public final class Planner {
     BiFunction<Statement.Plannable, String, PlannedQuery> withRowIdAs =
         (planned, rowId) ->
             new StatementBindings(environment, parameters, withRows, rowId)
+                .reading(shared.clock())
                 .plan(
                     bindings -> dispatch(planned, new QueryPlanner(environment, bindings, shared)));
     try (HeapGuard guard = new HeapGuard()) {

@@ -25,6 +25,7 @@ public final class SharedWithQueries {
 
   private final Set<String> names;
   private final Map<String, Rows> results = new HashMap<>();
+  private final StatementClock clock = new StatementClock();
 
   private SharedWithQueries(Set<String> names) {
     this.names = names;
@@ -63,6 +64,11 @@ public final class SharedWithQueries {
   /** Returns the names of the queries that more than one plan may read directly. */
   Set<String> names() {
     return names;
+  }
+
+  /** Once the clock stands still for one part, all later parts must read that time too. */
+  StatementClock clock() {
+    return clock;
   }
 
   Optional<Rows> find(String name) {

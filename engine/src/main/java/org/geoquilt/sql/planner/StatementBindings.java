@@ -200,6 +200,12 @@ final class StatementBindings implements Bindings {
     }
   }
 
+  /** Makes these bindings read a clock that earlier plans of the statement may have stopped. */
+  StatementBindings reading(StatementClock shared) {
+    clock = shared;
+    return this;
+  }
+
   /** Makes these bindings look for names as a restore does. */
   StatementBindings underPublicPath() {
     ignoresSearchPath = true;

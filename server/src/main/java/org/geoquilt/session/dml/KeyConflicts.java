@@ -1,5 +1,7 @@
 package org.geoquilt.session.dml;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +38,10 @@ final class KeyConflicts {
   private final List<Type> types;
   private final Map<Object, Long> storedRowIds = new HashMap<>();
   private final Set<Object> written = new HashSet<>();
+
+  /** The stored rows that the statement has updated, and whose old values are therefore free. */
+  private final LongSet replaced = new LongOpenHashSet();
+
   private long heapBytes;
 
   KeyConflicts(Table table, List<String> columns) {
@@ -65,8 +71,10 @@ final class KeyConflicts {
         batch -> {
           Batch found = batch.flat();
           for (int row = 0; row < found.size(); row++) {
-            storedRowIds.put(
-                value(found, keyColumns, row), (Long) found.column(types.size()).get(row));
+            long id = (Long) found.column(types.size()).get(row);
+            if (!replaced.contains(id)) {
+              storedRowIds.put(value(found, keyColumns, row), id);
+            }
           }
         });
   }
@@ -88,8 +96,13 @@ final class KeyConflicts {
     }
   }
 
+  /** Says that later searches must not find this stored row. */
+  void noteReplaced(long rowId) {
+    replaced.add(rowId);
+  }
+
   long heapBytes() {
-    return heapBytes;
+    return heapBytes + 2L * Long.BYTES * replaced.size();
   }
 
   /** Returns an object that is equal for equal keys. A key with a NULL equals none, and is null. */

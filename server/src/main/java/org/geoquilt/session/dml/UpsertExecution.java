@@ -220,6 +220,7 @@ final class UpsertExecution {
             writtenFor.add(firstByRowId.get((Long) oldIds.get(row)).intValue());
           }
         });
+    updated.forEach(key::noteReplaced);
     Sets.difference(firstByRowId.keySet(), updated).forEach(id -> skipped.add((long) id));
     for (int row : later) {
       if (updated.contains(key.storedRowId(proposed, row).orElseThrow())
