@@ -194,4 +194,18 @@ class RestoredBindingsTest extends RestoreFixture {
     }
     return earlier;
   }
+
+  @Test
+  void testRestoredDefaultAndCheckAreBoundToTheRestoredTable() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE s.notes (about oid); CREATE TABLE s.later (id int);
+        ALTER TABLE s.notes ALTER about SET DEFAULT 's.later'::regclass, ADD CHECK (about = 's.later'::regclass);
+        ALTER TABLE s.later RENAME TO plots""");
+    trip.run(backup);
+    sql.run("ALTER TABLE s.plots RENAME TO old_plots; CREATE TABLE s.plots (id int)");
+
+    assertThat(sql.run("INSERT INTO s.notes DEFAULT VALUES RETURNING about::regclass"))
+        .containsExactly("s.old_plots");
+  }
 }

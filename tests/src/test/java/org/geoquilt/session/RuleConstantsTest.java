@@ -3,18 +3,16 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
-/** A regclass constant in a table's rule should mean the table that had the name then. */
+/** A regclass constant in a table's rule means the table that had the name then. */
 class RuleConstantsTest extends RightsFixture {
   RuleConstantsTest() {
     super(new TestCluster(1));
   }
 
   @Test
-  @KnownBug(name = "default-regclass-follows-the-name", failsWith = "the first table")
   void testDefaultKeepsItsTableThroughARename() throws SQLException {
     ann.run(
         "CREATE TABLE plots (id int); CREATE TABLE notes (about oid DEFAULT 'plots'::regclass)");
@@ -23,5 +21,58 @@ class RuleConstantsTest extends RightsFixture {
     assertThat(ann.run("INSERT INTO notes DEFAULT VALUES RETURNING about"))
         .as("the first table")
         .isEqualTo(ann.run("SELECT 'old_plots'::regclass::oid"));
+  }
+
+  @Test
+  void testCheckKeepsItsTableAndShowsItsPresentName() throws SQLException {
+    ann.run(
+        """
+        CREATE TABLE sites (id int); CREATE TABLE links (about oid);
+        ALTER TABLE links ADD CHECK (about = 'sites'::regclass), ALTER about SET DEFAULT CAST('sites' AS regclass);
+        ALTER TABLE sites RENAME TO old_sites; CREATE TEMP TABLE sites (id int)""");
+
+    ann.run("INSERT INTO links VALUES ('old_sites'::regclass), (DEFAULT)");
+    assertFails("23514", ann, "INSERT INTO links VALUES ('sites'::regclass)");
+    assertThat(
+            ann.run(
+                """
+                SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'links'::regclass
+                UNION ALL SELECT column_default FROM information_schema.columns WHERE table_name = 'links'"""))
+        .hasSize(2)
+        .allSatisfy(text -> assertThat(text).contains("'old_sites'"));
+  }
+
+  @Test
+  void testTableMayNameItselfAndGoesWithoutCascade() throws SQLException {
+    ann.run(
+        """
+        CREATE TABLE own (about oid DEFAULT 'own'::regclass, guarded boolean DEFAULT row_security_active('own'));
+        ALTER TABLE own RENAME TO mine""");
+    assertThat(ann.run("INSERT INTO mine DEFAULT VALUES RETURNING about::regclass || ' ' || guarded"))
+        .containsExactly("mine false");
+    ann.run("DROP TABLE mine");
+  }
+
+  @Test
+  void testNameDoesNotMeanANewTableThatIsOffThePath() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE twin (id int); CREATE SCHEMA aside;
+        CREATE TABLE aside.twin (about oid DEFAULT 'twin'::regclass)""");
+    assertThat(administrator.run("INSERT INTO aside.twin DEFAULT VALUES RETURNING about::regclass"))
+        .containsExactly("twin");
+  }
+
+  @Test
+  void testDropOfTheNamedTableNeedsCascade() throws SQLException {
+    ann.run(
+        """
+        CREATE TABLE named (id int);
+        CREATE TABLE naming (about oid DEFAULT 'named'::regclass CHECK (about = 'named'::regclass), n int DEFAULT 1)""");
+    assertFails("2BP01", ann, "DROP TABLE named");
+
+    ann.run("DROP TABLE named CASCADE; INSERT INTO naming (about) VALUES (7), (DEFAULT)");
+
+    assertThat(ann.run("SELECT concat(about, ' ', n) FROM naming")).containsExactlyInAnyOrder("7 1", " 1");
   }
 }

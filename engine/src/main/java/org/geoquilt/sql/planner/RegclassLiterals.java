@@ -17,13 +17,14 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.TableName;
+import java.util.function.Function;
 
 /**
  * Early binding of the tables that stored SQL names in a constant of the type {@code regclass}. As
  * in PostgreSQL, {@code 't'::regclass} means the table that had the name when the definition was
  * made, whatever its reader's search path and temporary tables are.
  */
-final class RegclassLiterals {
+public final class RegclassLiterals {
   private static final Set<String> TAKING_REGCLASS =
       Set.of(
           "regclass",
@@ -93,10 +94,33 @@ final class RegclassLiterals {
   /** Returns the name in each such constant, by its position. */
   private static Map<Integer, TableName> namesIn(List<Token> text) {
     Map<Integer, TableName> names = new TreeMap<>();
-    IntStream.range(1, text.size())
-        .filter(at -> text.get(at).kind() == Token.Kind.STRING && isRegclass(text, at))
+    positions(text)
         .forEach(at -> parse(text.get(at).text()).ifPresent(name -> names.put(at, name)));
     return names;
+  }
+
+  /** Returns the texts of such constants in an expression. */
+  public static List<String> in(String sql) {
+    List<Token> text = Lexer.tokens(sql);
+    return positions(text).mapToObj(at -> text.get(at).text()).toList();
+  }
+
+  /** Returns the expression with what the function gives for the text of each such constant. */
+  public static String replace(String sql, Function<String, Optional<String>> replacement) {
+    List<Token> text = Lexer.tokens(sql);
+    List<Token> result = new ArrayList<>(text);
+    positions(text)
+        .forEach(
+            at ->
+                replacement
+                    .apply(text.get(at).text())
+                    .ifPresent(other -> result.set(at, new Token(Token.Kind.STRING, other))));
+    return result.equals(text) ? sql : Token.written(result);
+  }
+
+  private static IntStream positions(List<Token> text) {
+    return IntStream.range(0, text.size())
+        .filter(at -> text.get(at).kind() == Token.Kind.STRING && isRegclass(text, at));
   }
 
   private static boolean isRegclass(List<Token> text, int at) {
@@ -113,11 +137,11 @@ final class RegclassLiterals {
       after.accept("pg_catalog", ".");
       return after.peek().names("regclass") && !after.peek(1).is("[");
     }
-    return text.get(before).names("regclass");
+    return before >= 0 && text.get(before).names("regclass");
   }
 
   /** Returns nothing for a number, or for any other text that is no name. */
-  private static Optional<TableName> parse(String literal) {
+  public static Optional<TableName> parse(String literal) {
     try {
       List<Token> quoted =
           Lexer.tokens(literal).stream()

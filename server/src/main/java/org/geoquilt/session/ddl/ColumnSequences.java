@@ -21,6 +21,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.session.system.RuleConstants;
 
 /**
  * Keeps a table's sequences in step with its definition. A serial or identity column is a default
@@ -100,6 +101,7 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
       rules.add(TableRule.Default.nextValue(column.name(), sequence.oid()));
     }
     rules.replaceAll(rule -> rule instanceof TableRule.Default stated ? bind(stated, table) : rule);
+    rules.replaceAll(rule -> RuleConstants.bind(rule, table, context.names(), namespace()));
     return table.withDefaults(rules);
   }
 

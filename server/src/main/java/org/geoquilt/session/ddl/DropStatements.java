@@ -29,6 +29,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.session.system.RuleConstants;
 
 /** Drops relations, with what depends on them. */
 record DropStatements(StatementContext context, RelationNames names) {
@@ -98,6 +99,7 @@ record DropStatements(StatementContext context, RelationNames names) {
     Load load = context.transaction().load(command);
     List<Relation> dropped = withDependents(named, cascade);
     dropDefaults(load, dropped, cascade);
+    dropBoundRules(load, dropped, cascade);
     dropPolicies(load, dropped, cascade);
     for (Relation relation : dropped) {
       if (context.snapshot().namespace().relation(relation.oid()).isEmpty()) {
@@ -175,6 +177,31 @@ record DropStatements(StatementContext context, RelationNames names) {
             rule ->
                 rule instanceof TableRule.Default value
                     && value.sequences().contains(sequence.oid()));
+        load.ddl().redefine(table.withDefaults(rules));
+      }
+    }
+  }
+
+  /** Does the same for the defaults and checks with a {@code regclass} constant of a dropped table. */
+  private void dropBoundRules(Load load, List<Relation> dropped, boolean cascade) {
+    Set<Long> gone = dropped.stream().map(Relation::oid).collect(Collectors.toSet());
+    Namespace namespace = context.snapshot().namespace();
+    for (Table table : namespace.tables()) {
+      List<TableRule> rules = new ArrayList<>(table.rules());
+      boolean isBound =
+          !gone.contains(table.oid())
+              && rules.removeIf(
+                  rule ->
+                      RuleConstants.tablesOf(rule, namespace).stream()
+                          .anyMatch(used -> gone.contains(used.oid())));
+      if (isBound && !cascade) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS,
+            "cannot drop \"%s\" because a default or check of table \"%s\" depends on it"
+                .formatted(dropped.getFirst().name(), table.name()),
+            "Use DROP ... CASCADE to drop that rule too.",
+            null);
+      } else if (isBound) {
         load.ddl().redefine(table.withDefaults(rules));
       }
     }

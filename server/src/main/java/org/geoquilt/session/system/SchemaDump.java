@@ -95,7 +95,7 @@ public record SchemaDump(
     sequences.beforeTables(ofSequence);
     for (Relation relation : usedFirst(namespace)) {
       if (relation instanceof Table table) {
-        addTable(table, namespace, rows);
+        addTable(withNamedConstants(table, namespace), namespace, rows);
       } else if (relation instanceof UserFunction function && !function.dependencies().isEmpty()) {
         addFunction(function, namespace, rows);
       }
@@ -195,6 +195,13 @@ public record SchemaDump(
         relation.name());
   }
 
+  private static Table withNamedConstants(Table table, Namespace namespace) {
+    return table.withRules(
+        table.rules().stream()
+            .map(rule -> RuleConstants.shown(rule, namespace, used -> dumpedName(used, namespace).sql()))
+            .toList());
+  }
+
   private void addTable(Table table, Namespace namespace, List<Object[]> rows) {
     TableName name = dumpedName(table, namespace);
     boolean broken = table.view().isPresent() && !works.test(table);
@@ -265,18 +272,29 @@ public record SchemaDump(
             .filter(each -> !namespace.isTemporary(each))
             .map(each -> each.oid())
             .toList();
-    // A table needs nothing first, since its policies are restored after all relations.
     Traverser<Long> used =
         Traverser.forGraph(
             oid ->
                 namespace.relation(oid).stream()
-                    .filter(
-                        user -> user.kind() != RelationKind.TABLE && !(user instanceof Sequence))
-                    .flatMap(user -> user.dependencies().stream().sorted())
+                    .filter(user -> !(user instanceof Sequence))
+                    .flatMap(user -> neededFirst(user, namespace))
                     .toList());
     return Streams.stream(used.depthFirstPostOrder(all))
         .flatMap(oid -> namespace.relation(oid).stream())
         .toList();
+  }
+
+  /**
+   * A table's policies are restored after all relations. It waits for no view, which may read it,
+   * so a constant that names a view may come back unbound.
+   */
+  private static Stream<Long> neededFirst(Relation user, Namespace namespace) {
+    return user instanceof Table table && table.kind() == RelationKind.TABLE
+        ? table.rules().stream()
+            .flatMap(rule -> RuleConstants.tablesOf(rule, namespace).stream())
+            .filter(used -> used.kind() == RelationKind.TABLE && !namespace.isTemporary(used))
+            .map(Table::oid)
+        : user.dependencies().stream().sorted();
   }
 
   private String withCasts(

@@ -246,7 +246,8 @@ public final class SystemCatalog {
   /** PostgreSQL shows no default for an identity, and any other with the names of its sequences. */
   private Table withDefaultsShown(Table table, Namespace namespace) {
     List<TableRule> rules = new ArrayList<>();
-    for (TableRule rule : table.rules()) {
+    for (TableRule stored : table.rules()) {
+      TableRule rule = RuleConstants.shown(stored, namespace, names::sqlName);
       if (!(rule instanceof TableRule.Default value)) {
         rules.add(rule);
       } else if (!table.isIdentity(value.column())) {
