@@ -15,6 +15,9 @@ import org.geoquilt.sql.statement.Statement;
  * and goes on as if the block were open: it sets a savepoint before each write, and commits. So the
  * loss is forgotten only at a BEGIN. A write for which the client has set no savepoint ends the
  * refusals too, but only until a SAVEPOINT shows that it still takes the block for open.
+ *
+ * <p>A pooler hands the connection to other clients. Only their {@code application_name} can tell
+ * them apart, so the loss counts under no other.
  */
 final class LostWrites {
   /** Whether the client has sent a write in the transaction at hand, whatever then came of it. */
@@ -28,6 +31,11 @@ final class LostWrites {
 
   /** The error that cost an earlier block its writes, or null. */
   private String loss;
+
+  /** The application whose block that was. It is null until the next statement. */
+  private String loser;
+
+  private String application;
 
   /** What the client's statements since then have shown that it believes of that block. */
   private Belief belief = Belief.UNKNOWN;
@@ -84,6 +92,7 @@ final class LostWrites {
 
   private void remember(String cause) {
     loss = cause;
+    loser = null;
     belief = Belief.UNKNOWN;
   }
 
@@ -93,6 +102,12 @@ final class LostWrites {
 
   void forgetLoss() {
     loss = null;
+  }
+
+  /** Says that a statement begins. The failed block's own settings have been undone by then. */
+  void noteApplication(String name) {
+    application = name;
+    loser = loser == null ? name : loser;
   }
 
   /** Refuses a write that the client takes for a part of the lost block. It would commit alone. */
@@ -106,7 +121,7 @@ final class LostWrites {
   }
 
   void checkCanCommit() {
-    if (loss != null && belief != Belief.ENDED) {
+    if (loss != null && belief != Belief.ENDED && (loser == null || loser.equals(application))) {
       throw new SqlException(
           SqlState.TRANSACTION_ROLLBACK,
           "the transaction was rolled back, because of an earlier error: " + loss,

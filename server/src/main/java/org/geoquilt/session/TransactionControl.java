@@ -17,6 +17,7 @@ import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.session.state.Setting;
 
 /**
  * A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions.
@@ -82,6 +83,7 @@ final class TransactionControl {
 
   /** Throws if the block has failed, unless the statement ends it or goes back. */
   void admit(Statement statement) {
+    lostWrites.noteApplication(settings.get(Setting.APPLICATION_NAME));
     lostWrites.admit(statement);
     if (status == TransactionStatus.FAILED
         && statement != null

@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.geoquilt.KnownBug;
 
 /**
  * What ends without an error has stored what PostgreSQL would, and what fails has stored nothing.
@@ -159,5 +161,39 @@ class CommitAnswersTest {
       }
     }
     assertThatThrownBy(() -> DriverManager.getConnection(url)).isInstanceOf(SQLException.class);
+  }
+
+  /** A pooler replays each client's application_name when it hands a connection on. */
+  @Test
+  void testLostBlockFailsOnlyTheCommitsOfItsOwnApplication() throws SQLException {
+    ann.run("SET application_name = editor");
+    loseBlock();
+
+    ann.run("SET application_name = reports; COMMIT");
+
+    ann.run("SET application_name = editor");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
+  @Test
+  void testLostBlockThatHasRenamedItsApplicationStillFailsItsCommit() throws SQLException {
+    ann.run("BEGIN; SET LOCAL application_name = step; SAVEPOINT s");
+    assertThat(ann.failure("INSERT INTO nests VALUES (NULL, NULL)")).isEqualTo("23502");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
+  /** This is all that the server sees of two clients of one application behind a pooler. */
+  @Test
+  @KnownBug(name = "failed-commit-is-repeated-behind-a-pooler", failsWith = "an earlier error")
+  void testLostBlockSparesTheNextClientOfAPooler() throws SQLException {
+    loseBlock();
+    assertThatCode(() -> ann.run("COMMIT")).doesNotThrowAnyException();
+  }
+
+  private void loseBlock() throws SQLException {
+    ann.run("BEGIN");
+    assertThat(ann.failure("INSERT INTO nests VALUES (NULL, NULL)")).isEqualTo("23502");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
   }
 }
