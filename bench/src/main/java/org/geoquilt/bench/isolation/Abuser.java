@@ -45,7 +45,7 @@ final class Abuser {
     long started = System.nanoTime();
     try {
       for (String statement : abuse.statements()) {
-        if (abuse.manner() == Abuse.Manner.STALLING) {
+        if (abuse.manner() == Abuse.Manner.STALLING && statement.startsWith("COPY")) {
           client.copyOut(statement).readFromCopy();
         } else {
           client.execute(statement);
