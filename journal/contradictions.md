@@ -13,7 +13,7 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 7 | No fault costs an acknowledged load. | `--force-recover` gives up what only a missing coordinator held. | [No program can know those commits](bugs/two-coordinators-after-power-loss.md). The cluster waits unless an operator accepts the loss. |
 | 8 | The cluster heals unasked. | [A lost zone is rebuilt](bugs/lost-zone-is-not-rebuilt.md) after 15 minutes, if there is room. | It holds. |
 | 9 | A damaged node needs only a restart. | Tried: a coordinator with an overwritten log came back. | It holds if the others have a copy. Without one, going on would lose commits. |
-| 10 | A `REVOKE` reaches running queries. | The loss of a role does, and the loss of a table's grant does not. | **Open.** |
+| 10 | A `REVOKE` reaches running queries. | The loss of a role did, and the loss of a table's grant [now does](bugs/revoke-spares-running-queries.md). | It holds, within about a second. |
 | 11 | Nothing is ignored. | Tried: `ANALYZE`, `VACUUM`, `CACHE` and `work_mem` are accepted, and so is `OWNER TO` a missing role. | The first four change no answer. The last warns, so that dumps load. |
 | 12 | The past reads as it did, for a day. | Tried: a restricted role gets 42501, and no partial answer. Full disks still shorten history. | The first half holds. Keeping history on full disks would refuse all loads. |
 | 13 | Deleted rows keep their space for a day. | It takes one to two days. | **Open.** Only the changelog of 0.3 says one. |

@@ -13,7 +13,10 @@
 | A gateway beside a lagging coordinator misses a `REVOKE`. | [A pause is mended](bugs/revoke-is-missed-after-a-coordinators-pause.md). A cut link was not tried. |
 | A restored table's sequence lacks its grants. | [Its cause is mended](bugs/undropped-table-loses-its-sequences.md). It was not tried again. |
 | Temporary tables can fill the disks, and so end the history. | Not tried. They can fill PostgreSQL's disks too. |
-| A `REVOKE` on a table does not stop a running query. | Nor does it in PostgreSQL. |
+| A `REVOKE` on a table does not stop a running query. | Nor does it in PostgreSQL, but it is [mended](bugs/revoke-spares-running-queries.md). |
+| An export that is loaded again keeps the order of places. | [Mended](bugs/copied-out-rows-follow-hidden-places.md), but for `query --files`. |
+| `PARTITION BY geom` stores rows by their places. | [Mended](bugs/partitions-follow-hidden-places.md). |
+| `UPDATE ... FROM` picks its partner by its place. | [Mended](bugs/limit-in-an-update-follows-places.md). |
 | A loader renames a table like a staging table. | [Mended](bugs/staging-name-erases-the-past.md). |
 | A missing table is named `pg_search_path.t`. | It no longer is. |
 | `pg_restore --clean`, subscripts of `jsonb`, `\dconfig`, and the keys of `ST_AsMVT`. | [Mended](bugs/more-small-sql-differences.md). |

@@ -43,6 +43,7 @@ public final class Catalog implements AutoCloseable {
   private final Members members;
   private final LockKeeperRegister lockKeeper;
   private final UserStore users;
+  private final VersionListeners versionListeners;
   private final AuditLog audit;
   private final CommitTimes times;
   private final CatalogMigration migration;
@@ -62,6 +63,7 @@ public final class Catalog implements AutoCloseable {
     members = new Members(entries);
     lockKeeper = new LockKeeperRegister(entries);
     users = new UserStore(entries, versions);
+    versionListeners = new VersionListeners(this::latest, users);
     audit = new AuditLog(entries);
     times = new CommitTimes(entries);
     migration = new CatalogMigration(entries);
@@ -216,6 +218,10 @@ public final class Catalog implements AutoCloseable {
 
   public UserStore users() {
     return users;
+  }
+
+  public VersionListeners versionListeners() {
+    return versionListeners;
   }
 
   public CommitTimes times() {

@@ -40,6 +40,8 @@ public final class Gateway {
   /** How long a right outlives its revocation, for work that asks the catalog nothing. */
   private static final Duration USERS_PAUSE = Duration.ofMillis(500);
 
+  private static final Duration GRANTS_PAUSE = Duration.ofSeconds(1);
+
   private Gateway() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
@@ -92,6 +94,7 @@ public final class Gateway {
           return true;
         });
     node.repeat("follow the users", USERS_PAUSE, catalog.users()::refresh);
+    node.repeatRarely("follow the grants", GRANTS_PAUSE, catalog.versionListeners()::poll);
     catalog.audit().spoolTo(node.volume());
     node.repeatRarely("store audit records", AuditLog.FLUSH_PAUSE, catalog.audit()::flush);
     QueryDriver driver =

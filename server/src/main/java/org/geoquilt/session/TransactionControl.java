@@ -11,13 +11,13 @@ import org.geoquilt.session.query.Cursors;
 import org.geoquilt.session.state.Cancellation;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.SessionMemory;
+import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.statement.Statement;
-import org.geoquilt.session.state.Setting;
 
 /**
  * A session's transaction blocks, as PostgreSQL's state machine: it begins and ends transactions.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,5 +107,35 @@ class ResumedCursorTest extends RightsFixture {
     administrator.run(
         "GRANT SELECT ON shared, shared_view TO shared_keeper; DROP TABLE shared CASCADE");
     assertThat(ann.run("FETCH c")).containsExactly("2");
+  }
+
+  @Test
+  void testRevokeOnATableStopsOnlyTheRunningQueriesThatNeedIt() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE taken AS SELECT generate_series(1, 20000) AS n; CREATE TABLE left_alone AS TABLE taken;
+        GRANT SELECT ON taken, left_alone TO ann""");
+    SqlClient other = logIn("ann", 1);
+    List<CompletableFuture<String>> failures =
+        List.of(readEndlessly("taken", ann), readEndlessly("left_alone", other));
+    TestCluster.await(
+        () ->
+            administrator.sees(
+                "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'running'",
+                "2"));
+
+    administrator.run("DROP TABLE left_alone; REVOKE SELECT ON taken FROM ann");
+
+    assertThat(failures.getFirst().join()).isEqualTo("42501");
+    administrator.run("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'");
+    assertThat(failures.getLast().join()).isEqualTo("57014");
+  }
+
+  private static CompletableFuture<String> readEndlessly(String table, SqlClient reader)
+      throws SQLException {
+    reader.run("SET statement_timeout = '2min'");
+    return CompletableFuture.supplyAsync(
+        () -> reader.failure(SqlClient.ENDLESS.replace("numbers", table)),
+        Thread::startVirtualThread);
   }
 }

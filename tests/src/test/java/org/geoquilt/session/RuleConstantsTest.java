@@ -48,7 +48,8 @@ class RuleConstantsTest extends RightsFixture {
         """
         CREATE TABLE own (about oid DEFAULT 'own'::regclass, guarded boolean DEFAULT row_security_active('own'));
         ALTER TABLE own RENAME TO mine""");
-    assertThat(ann.run("INSERT INTO mine DEFAULT VALUES RETURNING about::regclass || ' ' || guarded"))
+    assertThat(
+            ann.run("INSERT INTO mine DEFAULT VALUES RETURNING about::regclass || ' ' || guarded"))
         .containsExactly("mine false");
     ann.run("DROP TABLE mine");
   }
@@ -73,6 +74,7 @@ class RuleConstantsTest extends RightsFixture {
 
     ann.run("DROP TABLE named CASCADE; INSERT INTO naming (about) VALUES (7), (DEFAULT)");
 
-    assertThat(ann.run("SELECT concat(about, ' ', n) FROM naming")).containsExactlyInAnyOrder("7 1", " 1");
+    assertThat(ann.run("SELECT concat(about, ' ', n) FROM naming"))
+        .containsExactlyInAnyOrder("7 1", " 1");
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Table;
@@ -17,7 +18,6 @@ import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.TableName;
-import java.util.function.Function;
 
 /**
  * Early binding of the tables that stored SQL names in a constant of the type {@code regclass}. As

@@ -61,7 +61,11 @@ public final class StatementRights {
         }
       };
 
-  private record Need(String role, Privilege privilege, long oid, int column) {}
+  private record Need(String role, Privilege privilege, long oid, int column) {
+    boolean isToRead() {
+      return privilege == Privilege.SELECT || privilege == Privilege.USAGE;
+    }
+  }
 
   private final String role;
   private final Source source;
@@ -283,6 +287,28 @@ public final class StatementRights {
     }
   }
 
+  /**
+   * Returns a check for a running query, which any thread may give a snapshot. It fails if a later
+   * commit has taken away a privilege to read. An object that has been dropped stays readable.
+   */
+  public Consumer<Snapshot> grantCheck() {
+    Optional<Snapshot> planned = states().map(CommittedStates::latest);
+    return later ->
+        planned
+            .filter(then -> then.version() < later.version())
+            .map(then -> new CommittedStates(then, later))
+            .ifPresent(
+                since ->
+                    Maps.filterKeys(needs, Need::isToRead)
+                        .forEach(
+                            (need, object) ->
+                                authorityOf(need.role())
+                                    .checkHas(
+                                        need.privilege(),
+                                        since.withLatestRights(object),
+                                        need.column())));
+  }
+
   private boolean seesAllOf(Table table, Snapshot latest) {
     return latest
         .namespace()
@@ -361,10 +387,7 @@ public final class StatementRights {
   /** Takes on the privileges that another statement needed to write. */
   public void adoptWrites(StatementRights other) {
     conditions.addAll(other.conditions);
-    needs.putAll(
-        Maps.filterKeys(
-            other.needs,
-            need -> need.privilege() != Privilege.SELECT && need.privilege() != Privilege.USAGE));
+    needs.putAll(Maps.filterKeys(other.needs, need -> !need.isToRead()));
   }
 
   /** Returns the oids of the audited relations that it reads, but for those returned before. */

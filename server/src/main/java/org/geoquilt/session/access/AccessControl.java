@@ -186,18 +186,30 @@ public final class AccessControl {
     };
   }
 
-  /** Tells the listener if a change of roles takes one of the rights away. Returns its removal. */
+  /**
+   * Tells the listener if a change of roles or a REVOKE takes one of the rights away. Returns its
+   * removal.
+   */
   public Runnable watch(StatementRights rights, Consumer<SqlException> listener) {
-    return catalog
-        .users()
-        .listen(
-            () -> {
-              try {
-                rights.checkAgain();
-              } catch (SqlException lost) {
-                listener.accept(lost);
-              }
-            });
+    Consumer<Runnable> reporting =
+        check -> {
+          try {
+            check.run();
+          } catch (SqlException lost) {
+            listener.accept(lost);
+          }
+        };
+    Runnable ofRoles = catalog.users().listen(() -> reporting.accept(rights::checkAgain));
+    if (!rights.needsPrivileges()) {
+      return ofRoles;
+    }
+    Consumer<Snapshot> grants = rights.grantCheck();
+    Runnable ofGrants =
+        catalog.versionListeners().listen(later -> reporting.accept(() -> grants.accept(later)));
+    return () -> {
+      ofRoles.run();
+      ofGrants.run();
+    };
   }
 
   /**

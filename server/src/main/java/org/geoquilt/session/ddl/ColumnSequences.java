@@ -18,10 +18,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
+import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.tree.TableName;
-import org.geoquilt.session.system.RuleConstants;
 
 /**
  * Keeps a table's sequences in step with its definition. A serial or identity column is a default

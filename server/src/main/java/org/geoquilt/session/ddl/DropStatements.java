@@ -27,9 +27,9 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
-import org.geoquilt.session.system.RuleConstants;
 
 /** Drops relations, with what depends on them. */
 record DropStatements(StatementContext context, RelationNames names) {
@@ -182,7 +182,9 @@ record DropStatements(StatementContext context, RelationNames names) {
     }
   }
 
-  /** Does the same for the defaults and checks with a {@code regclass} constant of a dropped table. */
+  /**
+   * Does the same for the defaults and checks with a {@code regclass} constant of a dropped table.
+   */
   private void dropBoundRules(Load load, List<Relation> dropped, boolean cascade) {
     Set<Long> gone = dropped.stream().map(Relation::oid).collect(Collectors.toSet());
     Namespace namespace = context.snapshot().namespace();

@@ -191,7 +191,7 @@ public final class StatementQueries {
         query, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }
 
-  /** Stops the query if a change of roles takes a right from it. Returns what stops listening. */
+  /** Stops the query if a REVOKE takes a right from it. Returns what stops listening. */
   private Runnable untilRevoked(Query query, Runnable stopListening) {
     Runnable stopWatching = transaction.access().watch(context.rights(), query::cancel);
     return () -> {

@@ -27,7 +27,8 @@ public final class RuleConstants {
   private RuleConstants() {}
 
   /** Returns a rule of this table as it is to be kept. A name that means no table stays a name. */
-  public static TableRule bind(TableRule rule, Table table, NameResolver names, Namespace namespace) {
+  public static TableRule bind(
+      TableRule rule, Table table, NameResolver names, Namespace namespace) {
     TableName own = new TableName(namespace.schemaOf(table).name(), table.name());
     Function<TableName, Optional<Relation>> lookUp =
         name ->
@@ -39,7 +40,8 @@ public final class RuleConstants {
         sql ->
             RegclassLiterals.replace(
                 sql,
-                literal -> RegclassLiterals.parse(literal).flatMap(lookUp).map(RuleConstants::number)));
+                literal ->
+                    RegclassLiterals.parse(literal).flatMap(lookUp).map(RuleConstants::number)));
   }
 
   /** A table that is being made may name itself, though no search finds it yet. */

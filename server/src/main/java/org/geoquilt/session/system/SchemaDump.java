@@ -198,7 +198,9 @@ public record SchemaDump(
   private static Table withNamedConstants(Table table, Namespace namespace) {
     return table.withRules(
         table.rules().stream()
-            .map(rule -> RuleConstants.shown(rule, namespace, used -> dumpedName(used, namespace).sql()))
+            .map(
+                rule ->
+                    RuleConstants.shown(rule, namespace, used -> dumpedName(used, namespace).sql()))
             .toList());
   }
 
