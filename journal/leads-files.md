@@ -10,7 +10,7 @@
 | A Parquet string `123` becomes a number in `jsonb` | No bug. `COPY` does the same, and our own export writes JSON as strings. |
 | The GeoJSON string `1-2-2020` becomes a date | No bug. GeoJSON has no type for dates, another row proves the order, and `--text` keeps the string. |
 | An integer of 23 digits makes a text column | No bug. It keeps every digit, and is mostly an identifier. |
-| A line in which only some vertices have an M | It stays a bad row, since [no shape can hold that](bugs/nan-height-or-measure-is-changed.md). |
+| A line in which only some vertices have an M | [Mended](bugs/partial-measures-are-refused.md). |
 | `ST_AsMVT` gives two columns of one name one key | No bug, by reading. A decoder sees the same names and values. |
 | A loader renames a table to a staging table's name | No bug, by reading. A table of another owner is refused, and rows that were not sent fail the count before the publication. |
 | `up --workers 3` answers with 4; advice for swapped coordinates; omissions of `files.md` | The messages and the page now say so. |

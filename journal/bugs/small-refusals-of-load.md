@@ -10,4 +10,4 @@
 
 **Test.** `FaithfulValuesTest.testCodePagesAreThoseOfWindows`, `testListsFillArraysAndNanIsNoPlace` and `testRejectedRowCanBeMendedAndLoaded`, and `ArchivesAndLaterFilesTest.testOnlyTheOptionOverrulesACodePage`, failed without the fix.
 
-**Cost.** To give an encoding only to the Shapefiles without a `.cpg`, set `PGCLIENTENCODING`. Java has no `LATIN6` or `LATIN8`, so those are still refused.
+**Cost.** To give an encoding only to the Shapefiles without a `.cpg`, set `PGCLIENTENCODING`.

@@ -18,6 +18,7 @@ import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A place is stored where its file says that it is, or the load is refused. */
@@ -482,5 +483,94 @@ class DeclaredPlacesTest extends FileCases {
     } finally {
       analyst.run("GRANT SELECT ON spatial_ref_sys TO PUBLIC");
     }
+  }
+
+  @Test
+  void testPrjBesidePlainParquetIsObeyed() throws Exception {
+    file("in/wells.prj", TOKYO);
+    Path plain =
+        workspace.export("SELECT 139.7::float8 AS x, 35.6::float8 AS y", "in/wells.parquet");
+    assertThat(loaded(null, NO_HINTS, PLACE, plain)).containsExactly(SHIFTED);
+    assertThat(loaded(null, NO_HINTS, PLACE, plain.getParent())).containsExactly(SHIFTED);
+
+    Files.delete(plain);
+    Path spatial = workspace.export("SELECT ST_Point(139.7, 35.6, 4326)", "in/wells.parquet");
+    assertThat(loaded(null, NO_HINTS, PLACE, spatial.getParent())).containsExactly(UNSHIFTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          geometry(Point, 3857) | 4326 | POINT(1 0)                   | SRID=3857;POINT(111319.49 0)
+          geometry(Point, 3857) | 4326 | POINT(5000 0)                | SRID=3857;POINT(5000 0)
+          geometry(Point, 3857) | 4326 | SRID=4326;POINT(1 0)         | SRID=3857;POINT(111319.49 0)
+          geometry(Point, 4326) | 3857 | POINT(111319.49 0)           | SRID=4326;POINT(1 0)
+          geography             | 3857 | POINT(111319.49 0)           | SRID=4326;POINT(1 0)
+          geometry              | 4326 | POINT(1 0)                   | SRID=4326;POINT(1 0)
+          geometry              | 4326 | POINT(5000 0)                | POINT(5000 0)
+          geometry              | 4326 | SRID=3857;POINT(5000 0)      | SRID=3857;POINT(5000 0)
+          """)
+  void testFurtherShapeIsInTheSystemOfItsRow(String type, int srid, String shape, String stored)
+      throws Exception {
+    String columns = "epsg int, geom geometry, goal " + type;
+    Path file = file("epsg,geom,goal\n%d,SRID=4326;POINT(9 9),%s\n".formatted(srid, shape));
+    for (InputOptions options : List.of(NO_HINTS, from(srid))) {
+      assertThat(loaded(columns, options, "ST_AsEWKT(goal::geometry, 2)", file))
+          .containsExactly(stored);
+    }
+  }
+
+  @Test
+  void testFurtherShapeIsReprojectedInEveryRow() throws Exception {
+    String oneEast = "0101000020E6100000000000000000F03F0000000000000000";
+    String rows = "lon,lat,goal\n" + ("9,9," + oneEast + "\n").repeat(MANY);
+    assertThat(
+            loaded("geom geometry, goal geometry(Point, 3857)", rows, "DISTINCT round(ST_X(goal))"))
+        .containsExactly("111319");
+  }
+
+  @Test
+  void testFurtherShapeThatMayBeDegreesIsRefusedInAProjectedFile() throws Exception {
+    Path file = file("x,y,goal\n400000,300000,POINT(1 52)\n");
+    assertRefused(
+        "geom geometry, goal geometry(Point, 4326)",
+        workspace.request("t", file).reading(from(27700)),
+        "goal",
+        "SRID=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LATDEG,LATMIN,LATSEC,LONDEG,LONMIN,LONSEC",
+        "Lat,Lat_min,Lat_sec,Long,Long_min,Long_sec",
+        "Lat deg,min,sec,Lon deg,min,sec",
+        "latitude,longitude,latitude minutes,longitude minutes,a,b"
+      })
+  void testDegreesBesideTheirMinutesAreRefused(String header) throws Exception {
+    assertRefused(null, header + "\n52,54,0,13,48,0\n", "--longitude");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lon,lat,lat_deg,lat_min,lon_deg,lon_min",
+        "lon,lat,lat_min,lat_max,lon_min,lon_max",
+        "lon,lat,min,sec,a,b"
+      })
+  void testOtherMinutesDoNotQuestionAPlace(String header) throws Exception {
+    assertThat(loaded(null, header + "\n139.7,35.6,1,2,3,4\n", PLACE)).containsExactly(UNSHIFTED);
+  }
+
+  @Test
+  void testShapeNamedAfterAFurtherColumnFillsOnlyThat() throws Exception {
+    String columns = "id int, pickup geometry, dropoff geometry";
+    String shapes = "ST_AsText(pickup), ST_AsText(dropoff)";
+    Path file = file("id,dropoff\n1,POINT(1 2)\n");
+    assertThat(loaded(columns, NO_HINTS, shapes, file)).containsExactly("|POINT(1 2)");
+    assertThat(loaded(columns, new InputOptions(null, "dropoff", null, null), shapes, file))
+        .containsExactly("POINT(1 2)|POINT(1 2)");
   }
 }

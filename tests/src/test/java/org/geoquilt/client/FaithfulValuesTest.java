@@ -7,10 +7,14 @@ import com.google.common.io.Resources;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.HexFormat;
 import java.util.List;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
+import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.read.DecimalMark;
+import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.TextEncodings;
 import org.geoquilt.client.read.ValueOptions;
@@ -325,5 +329,69 @@ class FaithfulValuesTest extends FileCases {
     workspace.run(request);
     String row = loaded(null, NO_HINTS, "\"row\"", request.rejects()).getFirst();
     assertThat(loaded(null, header + row.replace("500", "50"), "name")).containsExactly("oak, old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LATIN6, bfbbaf, ŋŧŊ", "ISO-8859-14, f0fea1, ŵŷḂ", "SJIS, 8740fbfc, ①髙"})
+  void testRarerCodePagesAreThoseOfPostgres(String name, String bytes, String text)
+      throws Exception {
+    Path file = Files.write(file(""), HexFormat.of().parseHex("6e616d650a" + bytes + "0a"));
+    var options = ArchivesAndLaterFilesTest.options(null, TextEncodings.named(name), false);
+    assertThat(loaded(null, options, "name", file)).containsExactly(text);
+  }
+
+  @Test
+  void testNumbersInAListStayAsTheyAreWritten() throws Exception {
+    assertThat(loaded("a float8[], b text[]", "a,b\n[-0.0],[1e3]\n", "a::text, b::text"))
+        .containsExactly("{-0}|{1e3}");
+  }
+
+  @Test
+  void testTimeOfJsonFgIsKeptBesideAPropertyOfItsName() throws Exception {
+    String feature =
+        """
+        {"type": "Feature", "time": {"date": "2026-05-01"}, "geometry": null,
+         "properties": {"time": "dusk", "feature_time": "own", "id": 1, "feature_id": "mine"}, "id": 2}""";
+    assertThat(
+            loaded(
+                null,
+                feature,
+                "\"time\", feature_time, feature_time_2->>'date', id, feature_id, feature_id_2"))
+        .containsExactly("dusk|own|2026-05-01|1|mine|2");
+  }
+
+  @Test
+  void testArrayOfFeaturesIsLoaded() throws Exception {
+    String feature = "{\"type\": \"Feature\", \"geometry\": null, \"properties\": {\"n\": %d}}";
+    String array = "[" + feature.formatted(1) + ", " + feature.formatted(2) + "]\n";
+    assertThat(loaded(null, array, "n")).containsExactly("1", "2");
+    assertThat(loaded(null, "[id],<b>\n1,2\n", "*")).containsExactly("1|2");
+  }
+
+  @Test
+  void testOtherJsonAndXmlAreNotTakenForCsv() throws Exception {
+    assertRefused(null, "[{\"lon\": 1, \"lat\": 2}]\n", "not a GeoJSON Feature");
+    assertRefused(null, "[[1, 2], [3, 4]]\n", "not a GeoJSON Feature");
+    assertRefused(null, "<?xml version=\"1.0\"?>\n<gpx>\n</gpx>\n", "ogr2ogr");
+    assertRefused(null, "<kml xmlns=\"a\">\n</kml>\n", "ogr2ogr");
+  }
+
+  @Test
+  void testByteOrderMarkGoesBeforeAGivenEncoding() throws Exception {
+    var options = ArchivesAndLaterFilesTest.options(null, TextEncodings.named("WIN1252"), false);
+    assertThat(loaded(null, options, "*", file("\uFEFFname\nMüller\n"))).containsExactly("Müller");
+  }
+
+  @Test
+  void testResumedLoadCountsTheRowsThatWereSetAsideBefore() throws Exception {
+    Path file = file("lon,lat\n1,1\n1,500\n\"\n\",500\n");
+    Path rejects = workspace.directory().resolve("bad.csv");
+    workspace.run(workspace.request("t", file).rejectingTo(Path.of(rejects + ".1")));
+    FileLoad load =
+        new FileLoad(
+            "t", List.of(new InputFile(file, NO_HINTS)), 4326, false, false, rejects, "may");
+    try (Connection connection = workspace.cluster().connect()) {
+      assertThat(load.source(connection, 1, 1).rejected()).isEqualTo(2);
+    }
   }
 }

@@ -6,7 +6,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.geoquilt.client.ParallelClients;
@@ -27,7 +26,7 @@ public final class FileRowSource implements RowSource {
   private final SchemaEvolution.Alteration alteration;
   private final int machines;
   private final List<Share> shares = new ArrayList<>();
-  private final AtomicLongArray rejected;
+  private final int writers;
 
   /** The load's table must have these columns, once it is created or altered. */
   FileRowSource(
@@ -44,13 +43,13 @@ public final class FileRowSource implements RowSource {
     this.machines = machines;
     naming = new ColumnNaming(columns);
     load.files().forEach(this::nameFields);
-    rejected = new AtomicLongArray(Math.min(writers, load.files().size()));
+    this.writers = Math.min(writers, load.files().size());
     List<String> contents =
-        IntStream.range(0, rejected.length())
+        IntStream.range(0, this.writers)
             .parallel()
             .mapToObj(writer -> InputDigest.content(load, files(writer)))
             .toList();
-    for (int writer = 0; writer < rejected.length(); writer++) {
+    for (int writer = 0; writer < this.writers; writer++) {
       int number = writer;
       Rows rows =
           (connection, table, sent) -> copy(number, new TargetTable(connection, table), sent);
@@ -87,13 +86,21 @@ public final class FileRowSource implements RowSource {
     return alteration.actions();
   }
 
-  /** How many rows were set aside by the shares that this process sent. */
-  public long rejected() {
-    return IntStream.range(0, rejected.length()).mapToLong(rejected::get).sum();
+  /** How many rows this machine's shares have set aside, in this attempt or an earlier one. */
+  public long rejected() throws IOException {
+    long rows = 0;
+    for (int writer = 0; writer < writers && load.rejects() != null; writer++) {
+      rows += BadRows.countIn(rejectsOf(writer));
+    }
+    return rows;
+  }
+
+  private Path rejectsOf(int writer) {
+    return load.rejects() == null ? null : Path.of(load.rejects() + "." + (writer + 1));
   }
 
   private List<InputFile> files(int writer) {
-    return IntStream.iterate(writer, at -> at < load.files().size(), at -> at + rejected.length())
+    return IntStream.iterate(writer, at -> at < load.files().size(), at -> at + writers)
         .mapToObj(load.files()::get)
         .toList();
   }
@@ -101,11 +108,9 @@ public final class FileRowSource implements RowSource {
   /** The bad rows are on disk before the good ones are committed. */
   private void copy(int writer, TargetTable target, LongConsumer sent)
       throws IOException, SQLException {
-
-    Path rejects = load.rejects() == null ? null : Path.of(load.rejects() + "." + (writer + 1));
-    try (BadRows bad = new BadRows(rejects)) {
+    try (BadRows bad = new BadRows(rejectsOf(writer))) {
       new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer), naming);
-      rejected.set(writer, bad.publish());
+      bad.publish();
     }
   }
 

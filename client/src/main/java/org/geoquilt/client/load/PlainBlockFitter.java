@@ -98,17 +98,19 @@ final class PlainBlockFitter {
     } else if (value < 0) {
       return _ -> true;
     }
-    Predicate<CsvBlock.Line> isPlain = testOf(column, value, first);
+    Predicate<CsvBlock.Line> isPlain = testOf(column, value, first, fitted);
     return line -> {
       out.put(line.bytes(), line.start(value), line.end(value) - line.start(value));
       return line.isNull(value) ? !column.notNull() : isPlain.test(line);
     };
   }
 
-  private Predicate<CsvBlock.Line> testOf(Column column, int value, InputRow first) {
+  private Predicate<CsvBlock.Line> testOf(Column column, int value, InputRow first, String fitted) {
     PlainValues values = PlainValues.of(heading.csv(), hints);
     if (column.type() == Type.GEOMETRY) {
-      Optional<PlainPointReader> points = PlainPointReader.ofHexField(value, first);
+      Optional<PlainPointReader> points =
+          PlainPointReader.ofHexField(value, first)
+              .filter(_ -> keepsItsSystem(first.values().get(value), fitted));
       return line -> points.isPresent() && points.get().read(line);
     } else if (column.modifiers().isEmpty()) {
       return line -> values.isPlain(column.type(), line, value);
@@ -118,6 +120,11 @@ final class PlainBlockFitter {
         column.type() == Type.NUMERIC
             && values.isPlain(Type.NUMERIC, line, value)
             && PlainValues.fitsPrecision(modifiers, line, value);
+  }
+
+  /** What becomes of a shape without a system depends on its coordinates. */
+  private static boolean keepsItsSystem(String given, String fitted) {
+    return given.equals(fitted) && ShapeColumns.parse(given, 0).getSRID() != 0;
   }
 
   private ColumnWriter geometryWriter(Column column, InputRow first, String fitted) {

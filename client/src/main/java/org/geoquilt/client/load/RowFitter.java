@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.client.read.ArrayElements;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.ShapeColumns;
 import org.geoquilt.client.read.Spellings;
@@ -44,6 +47,7 @@ final class RowFitter {
   private final int tiled;
   private final Spellings spellings;
   private final ShapeFitter shapes;
+  private final InputOptions hints;
   private final boolean round;
 
   private Heading heading;
@@ -73,6 +77,7 @@ final class RowFitter {
     this.naming = naming;
     names = naming.nextFile();
     spellings = file.spellings();
+    hints = file.hints();
     round = file.hints().values().round();
     shapes = new ShapeFitter(load.srid(), load.makeValid(), round, load.systems());
   }
@@ -99,13 +104,20 @@ final class RowFitter {
     }
     targets = Ints.concat(own, also);
     sources = IntStream.range(0, columns.size()).map(at -> Ints.indexOf(targets, at)).toArray();
+    // A shape that is named after another spatial column belongs only there.
+    boolean isElsewhere =
+        also.length == 1
+            && also[0] >= 0
+            && columns.get(also[0]).type().isSpatial()
+            && !hints.callsGeometry(heading.geometryFields().getFirst().name());
+    int first = isElsewhere ? -1 : tiled;
     shaped =
-        IntStream.concat(IntStream.of(tiled), IntStream.of(also))
+        IntStream.concat(IntStream.of(first), IntStream.of(also))
             .filter(at -> at >= 0 && columns.get(at).type().isSpatial())
             .toArray();
     filled =
         IntStream.range(0, columns.size())
-            .filter(at -> sources[at] >= 0 || at == tiled || !isLeftToTable(columns.get(at)))
+            .filter(at -> sources[at] >= 0 || at == first || !isLeftToTable(columns.get(at)))
             .boxed()
             .toList();
   }
@@ -192,6 +204,16 @@ final class RowFitter {
         Column field = heading.field(sources[at]);
         int srid = Integer.parseInt(field.modifiers().getLast());
         return shapeText(at, ShapeColumns.parse(text, srid), field.type());
+      }
+      if (text != null && column.type().isSpatial()) {
+        Supplier<Integer> system =
+            () -> Objects.requireNonNullElse(row.system().get(), hints.sridOrLonLat());
+        Optional<Geometry> placed =
+            shapes.placeFurther(
+                ShapeColumns.parse(encodable(text), 0), system, column.type(), modifiers.get(at));
+        if (placed.isPresent()) {
+          return shapeText(at, placed.get(), Type.UNKNOWN);
+        }
       }
       if (text != null && column.type().element() != null) {
         text = arrayText(at, text, row);

@@ -2,7 +2,9 @@ package org.geoquilt.client.load;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
@@ -82,6 +84,35 @@ final class ShapeFitter {
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? functions.get().makeValid(moved)
         : moved;
+  }
+
+  /**
+   * Gives its system to a shape that a row has as text beside its geometry. Returns nothing if the
+   * shape is to be stored as COPY would.
+   *
+   * @param ofRow the system of the row's shapes that name none
+   */
+  Optional<Geometry> placeFurther(
+      Geometry shape, Supplier<Integer> ofRow, Type column, TypeModifiers modifiers) {
+    int demanded = modifiers instanceof TypeModifiers.Shape given ? given.srid() : 0;
+    if (shape.getSRID() != 0) {
+      return Optional.of(shape).filter(_ -> demanded != 0 && demanded != shape.getSRID());
+    }
+    int system = ofRow.get();
+    boolean mayBeDegrees = shape.isEmpty() || LON_LAT.covers(shape.getEnvelopeInternal());
+    if (CrsTables.isInDegrees(system) && !mayBeDegrees) {
+      boolean needsDegrees = column == Type.GEOGRAPHY || CrsTables.isInDegrees(demanded);
+      return Optional.of(Geometries.withSrid(shape, system)).filter(_ -> needsDegrees);
+    }
+    if (CrsTables.isProjected(system)
+        && mayBeDegrees
+        && !shape.isEmpty()
+        && CrsTables.isInDegrees(demanded == 0 ? srid : demanded)) {
+      throw bad(
+          "its coordinates may be degrees, or be in the file's system %d; write SRID=4326; or SRID=%d; before it"
+              .formatted(system, system));
+    }
+    return Optional.of(Geometries.withSrid(shape, system));
   }
 
   private Geometry transformed(Geometry shape, int target) {

@@ -1,15 +1,15 @@
 package org.geoquilt.client.read;
 
-import com.fasterxml.jackson.core.JsonParseException;
+import static org.geoquilt.client.read.VerbatimJson.JSON;
+import static org.geoquilt.client.read.VerbatimJson.text;
+import static org.geoquilt.client.read.VerbatimJson.tree;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.POJONode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Streams;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -31,10 +31,11 @@ import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
-/** A FeatureCollection, or features one after another. Only one feature is in memory at a time. */
+/**
+ * A FeatureCollection, or features in an array or one after another. Only one feature is in memory
+ * at a time.
+ */
 final class GeoJsonInput {
-  private static final ObjectMapper JSON = new ObjectMapper();
-
   private final GeometryConversions functions = new GeometryConversions();
   private final InputOptions hints;
   private final RowVisitor visitor;
@@ -49,7 +50,11 @@ final class GeoJsonInput {
     visitor.heading(Heading.ofFeatures(List.of()));
     try (JsonParser parser = JSON.createParser(new WithoutRecordSeparators(in))) {
       while (parser.nextToken() != null) {
-        outermost(parser);
+        if (parser.currentToken() == JsonToken.START_ARRAY) {
+          features(parser, hints.sridOrLonLat());
+        } else {
+          outermost(parser);
+        }
       }
     } catch (JsonProcessingException e) {
       String place = e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ";
@@ -80,9 +85,7 @@ final class GeoJsonInput {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
         assumed = srid(members);
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          feature(parser.currentTokenLocation().getLineNr(), tree(parser), assumed);
-        }
+        features(parser, assumed);
       } else {
         members.set(name, tree(parser));
       }
@@ -97,36 +100,10 @@ final class GeoJsonInput {
     }
   }
 
-  /** The value at the parser's token. Numbers stay as they are written, which no double could. */
-  private static JsonNode tree(JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_OBJECT) {
-      ObjectNode object = JSON.createObjectNode();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        JsonNode value = tree(parser);
-        JsonNode earlier = object.replace(name, value);
-        if (earlier != null && !earlier.equals(value)) {
-          throw new JsonParseException(parser, "\"" + name + "\" is given two values");
-        }
-      }
-      return object;
-    } else if (token == JsonToken.START_ARRAY) {
-      ArrayNode array = JSON.createArrayNode();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        array.add(tree(parser));
-      }
-      return array;
+  private void features(JsonParser parser, int srid) throws IOException {
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      feature(parser.currentTokenLocation().getLineNr(), tree(parser), srid);
     }
-    return token.isNumeric()
-        ? JSON.getNodeFactory().rawValueNode(new RawValue(parser.getText()))
-        : JSON.readTree(parser);
-  }
-
-  private static String text(JsonNode value) {
-    return value instanceof POJONode number
-        ? (String) ((RawValue) number.getPojo()).rawValue()
-        : value.isContainerNode() ? value.toString() : value.asText(null);
   }
 
   private int srid(JsonNode members) {
@@ -175,11 +152,22 @@ final class GeoJsonInput {
     if (feature.hasNonNull("id")
         && !text(feature.get("id")).equals(text(properties.get("id")))
         && !hints.values().round()) {
-      add.accept("feature_id", feature.get("id"));
+      add.accept(unusedName("feature_id", properties), feature.get("id"));
+    }
+    if (feature.path("time").isObject() && !feature.get("time").equals(properties.get("time"))) {
+      add.accept(unusedName("feature_time", properties), feature.get("time"));
     }
     visitor.heading(Heading.ofFeatures(fields));
     String place = "line " + line + " (feature " + ++features + ")";
     visitor.row(new InputRow(place, values, () -> shape(feature, srid), feature::toString));
+  }
+
+  private static String unusedName(String wanted, Map<String, JsonNode> properties) {
+    String name = wanted;
+    for (int number = 2; properties.containsKey(name); number++) {
+      name = wanted + "_" + number;
+    }
+    return name;
   }
 
   /** A string may be a date, but is never taken for a number. */

@@ -64,6 +64,8 @@ final class GeometryNames {
   /** What follows a coordinate's name in that of a column that gives its sign. */
   private static final String HEMISPHERE = "(itude)?(hem|hemisphere|dir|direction|ref|ns|ew)";
 
+  private static final String MINUTES = "min(ute)?s?";
+
   /** A name that runs its words together, as INTPTLAT and YCOORD do. */
   private static final Pattern JOINED_Y =
       Pattern.compile(
@@ -81,7 +83,9 @@ final class GeometryNames {
       return hints.geometryColumns().stream().map(name -> position(names, name)).toList();
     }
     List<Integer> shapes = shapes(names);
-    return shapes.isEmpty() ? pair(names, hints).orElse(shapes) : shapes.subList(0, 1);
+    return shapes.isEmpty()
+        ? pair(names, hints).filter(pair -> !hasMinutes(names, pair)).orElse(shapes)
+        : shapes.subList(0, 1);
   }
 
   /** Whether a line with these cells would name a geometry if it were the header. */
@@ -159,6 +163,25 @@ final class GeometryNames {
     return joined.containsAll(List.of("ns", "ew"))
         || Stream.of(".*lat", ".*long?")
             .allMatch(axis -> joined.stream().anyMatch(name -> name.matches(axis + HEMISPHERE)));
+  }
+
+  /** Whether a pair is only the whole degrees, and their minutes have columns of their own. */
+  private static boolean hasMinutes(List<String> names, List<Integer> pair) {
+    List<String> joined = joined(names);
+    return hasMinutes(joined, pair.getFirst(), ".*(long?|longitude|lng)")
+        && hasMinutes(joined, pair.getLast(), ".*lat(itude)?");
+  }
+
+  /** "min" is a minimum beside "max", and minutes beside other degrees belong to those. */
+  private static boolean hasMinutes(List<String> joined, int degrees, String axis) {
+    Predicate<String> anyOther =
+        pattern ->
+            IntStream.range(0, joined.size())
+                .anyMatch(at -> at != degrees && joined.get(at).matches(axis + pattern));
+    boolean follow = degrees + 1 < joined.size() && joined.get(degrees + 1).matches(MINUTES);
+    return joined.get(degrees).matches(axis + ".*")
+        && (follow || anyOther.test("(dec(imal)?)?" + MINUTES))
+        && !anyOther.test("(max|d|degs?|degrees?)");
   }
 
   /** It counts only in a table where no name has a coordinate as a word of its own. */

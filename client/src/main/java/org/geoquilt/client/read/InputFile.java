@@ -32,7 +32,16 @@ import org.geoquilt.error.SqlException;
 public final class InputFile {
   private static final String PARQUET = "PAR1";
   private static final String GZIP = "\u001f\u008b";
-  private static final Pattern GEOJSON = Pattern.compile("(\u00ef\u00bb\u00bf)?[\\s\\x1e]*\\{");
+  private static final String UTF_8_MARK = "\u00ef\u00bb\u00bf";
+  private static final String LEAD = "(" + UTF_8_MARK + ")?[\\s\\x1e]*";
+
+  /** An object, or an array of objects or arrays. A header such as {@code [id],[name]} is none. */
+  private static final Pattern GEOJSON = Pattern.compile(LEAD + "(\\{|\\[\\s*([{\\[]|]\\s*$))");
+
+  private static final Pattern XML =
+      Pattern.compile(
+          LEAD + "<(\\?xml|!DOCTYPE|!--|(gpx|kml|osm|html)[\\s>]|[\\w:]+\\s+xmlns)",
+          Pattern.CASE_INSENSITIVE);
   private static final List<String> SHAPEFILE_SIDECARS = List.of("shx", "dbf", "prj", "cpg");
   private static final int SNIFFED_BYTES = 256;
   private static final int BUFFER_BYTES = 1 << 16;
@@ -74,15 +83,15 @@ public final class InputFile {
   }
 
   /**
-   * Adds the system that a .prj beside text, a folder or a Darwin Core descriptor gives to all the
-   * rows.
+   * Adds the system that a .prj beside text or plain Parquet, a folder or a Darwin Core descriptor
+   * gives to all the rows.
    */
   private InputOptions withDeclaredSystem(InputOptions given) {
     if (given.srid() != null || given.noGeometry()) {
       return given;
     }
     try {
-      if (source.isTextWithPrj()) {
+      if (source.isTableWithPrj() && (!isParquet() || isTableOfValues(given))) {
         int system = given.sridOfDefinition(source.sidecarText("prj"));
         return describesOtherColumns(system, given) ? given : given.declaring(system);
       }
@@ -196,12 +205,12 @@ public final class InputFile {
         FlatGeobufInput.read(in, hints, visitor);
       } else if (GEOJSON.matcher(start).lookingAt()) {
         new GeoJsonInput(hints, visitor).read(in);
-      } else if (start.contains("\0") && !hasWideCharacters()) {
+      } else if (XML.matcher(start).lookingAt() || (start.contains("\0") && !hasWideCharacters())) {
         throw new IllegalArgumentException(
             "not a Shapefile (.shp), GeoPackage, GeoParquet, FlatGeobuf, CSV or GeoJSON; give --encoding"
                 + " for CSV in UTF-16, unpack a tar file or a nested archive, and load other formats with ogr2ogr");
       } else {
-        CsvInput.read(in, encoding(), this, visitor);
+        CsvInput.read(in, start.startsWith(UTF_8_MARK) ? UTF_8 : encoding(), this, visitor);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

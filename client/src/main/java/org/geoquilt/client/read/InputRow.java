@@ -15,15 +15,17 @@ import org.locationtech.jts.geom.Geometry;
  *     and then the values mean nothing
  * @param original the row as nearly as text can show it
  * @param doubtful the position of a value that, if it is bad, shows that the file was cut; or -1
+ * @param system gives the SRID that the file declares for shapes among the values, or null
  */
 public record InputRow(
     String place,
     List<String> values,
     Supplier<Geometry> shape,
     Supplier<String> original,
-    int doubtful) {
+    int doubtful,
+    Supplier<Integer> system) {
   InputRow(String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
-    this(place, values, shape, original, -1);
+    this(place, values, shape, original, -1, () -> null);
   }
 
   /** Returns this row with a check that throws SqlException if it is bad. */
@@ -33,11 +35,11 @@ public record InputRow(
           check.run();
           return shape.get();
         };
-    return new InputRow(place, values, checked, original, doubtful);
+    return new InputRow(place, values, checked, original, doubtful, system);
   }
 
   InputRow perhapsCutIn(int value) {
-    return new InputRow(place, values, shape, original, value);
+    return new InputRow(place, values, shape, original, value, system);
   }
 
   /** The failure of a file whose last row this is. */

@@ -103,7 +103,9 @@ final class Partitions {
         repeated.forEach((at, name) -> values.set(at, agreed(name, values.get(at), row)));
         values.addAll(ownFields, added);
       }
-      visitor.row(new InputRow(row.place(), values, row.shape(), row.original(), row.doubtful()));
+      visitor.row(
+          new InputRow(
+              row.place(), values, row.shape(), row.original(), row.doubtful(), row.system()));
     }
 
     private String agreed(String name, String own, InputRow row) {

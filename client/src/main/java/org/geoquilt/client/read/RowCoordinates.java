@@ -92,7 +92,7 @@ final class RowCoordinates {
    * agree. A projected one never means a longitude and a latitude. For others it goes before a
    * datum.
    */
-  private int sridOf(List<String> values, Integer... own) {
+  int sridOf(List<String> values, Integer... own) {
     if (!systemVaries()) {
       return usualSrid;
     }

@@ -136,7 +136,8 @@ public record ShapeColumns(
             return others + positions.size();
           }
         };
-    return new InputRow(place, ordered, () -> shape(place, values), original);
+    return new InputRow(
+        place, ordered, () -> shape(place, values), original, -1, () -> coordinates.sridOf(values));
   }
 
   /** Returns the file's field for each of a row's values. */

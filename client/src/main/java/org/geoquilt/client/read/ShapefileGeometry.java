@@ -109,7 +109,6 @@ final class ShapefileGeometry {
     double[] measures =
         variant > 0 && in.hasRemaining() ? doubles(count, rangeBytes) : new double[0];
     long measured = Arrays.stream(measures).filter(measure -> measure >= LEAST_MEASURE).count();
-    checkArgument(measured == 0 || measured == count, "only some of its vertices have an M");
     dimensions = Dimensions.of(heights != null, measured > 0);
     ordinates = new double[count * dimensions.count()];
     for (int vertex = 0, at = 0; vertex < count; vertex++) {
@@ -119,7 +118,9 @@ final class ShapefileGeometry {
         ordinates[at++] = heights[vertex];
       }
       if (dimensions.hasM()) {
-        ordinates[at++] = measures[vertex];
+        // Beside real measures, "no data" stays a number, as in GDAL and shp2pgsql.
+        ordinates[at++] =
+            measures[vertex] >= -Double.MAX_VALUE ? measures[vertex] : -Double.MAX_VALUE;
       }
     }
   }

@@ -21,12 +21,14 @@ import java.util.regex.Pattern;
 final class DataFiles {
   private static final Pattern SIDECARS_OF_SHAPEFILE =
       Pattern.compile("shx|dbf|prj|cpg|cst|qpj|qmd|qml|qix|fix|sb[nx]|fb[nx]|ai[nh]|ixs|mxs|lyr");
-  private static final Pattern SIDECARS_OF_TEXT = Pattern.compile("prj|csvt|qpj|qmd|qml");
+  private static final Pattern SIDECARS_OF_TABLE = Pattern.compile("prj|csvt|qpj|qmd|qml");
 
-  /** Delimited text is recognised by its content, so it may have any extension but these. */
-  private static final Pattern NOT_TEXT =
-      Pattern.compile(
-          "shp|gpkg(-.*)?|fgb|(geo)?parquet|.*json.*|zip|csvt|" + SIDECARS_OF_SHAPEFILE);
+  /**
+   * Delimited text and Parquet are recognised by their content, so they may have any extension but
+   * these.
+   */
+  private static final Pattern NOT_A_TABLE =
+      Pattern.compile("shp|gpkg(-.*)?|fgb|.*json.*|zip|csvt|" + SIDECARS_OF_SHAPEFILE);
 
   /** What Spark, Hadoop, macOS and Windows leave beside data. It never holds rows. */
   private static final Pattern MARKER =
@@ -57,7 +59,9 @@ final class DataFiles {
     if (extension.equals("shp")) {
       return Optional.of(SIDECARS_OF_SHAPEFILE);
     }
-    return NOT_TEXT.matcher(extension).matches() ? Optional.empty() : Optional.of(SIDECARS_OF_TEXT);
+    return NOT_A_TABLE.matcher(extension).matches()
+        ? Optional.empty()
+        : Optional.of(SIDECARS_OF_TABLE);
   }
 
   /** Returns the stem that a file's sidecars have, which is {@code a} for {@code a.csv.gz}. */

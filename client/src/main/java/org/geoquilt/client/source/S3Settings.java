@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -18,6 +19,9 @@ import software.amazon.awssdk.profiles.ProfileFile;
  * The keys, region and endpoint for S3. As in AWS's own tools, a variable goes before the profile.
  */
 final class S3Settings {
+  private static final Pattern GIVES_KEYS =
+      Pattern.compile("(aws|credential|role|source|sso|web_identity|login)_.*");
+
   private final Map<String, String> variables;
   private final Optional<String> profile;
   private final ProfileFile files;
@@ -56,9 +60,18 @@ final class S3Settings {
               ? AwsBasicCredentials.create(key, secret)
               : AwsSessionCredentials.create(key, secret, token));
     }
-    return profile.isPresent()
+    return profile.isPresent() && !isProfileWithoutKeys()
         ? ProfileCredentialsProvider.builder().profileFile(files).profileName(profile.get()).build()
         : AnonymousCredentialsProvider.create();
+  }
+
+  /** A profile that is missing, or has any way to get keys, must not turn into an anonymous one. */
+  private boolean isProfileWithoutKeys() {
+    return profile
+        .flatMap(files::profile)
+        .filter(
+            found -> found.properties().keySet().stream().noneMatch(GIVES_KEYS.asMatchPredicate()))
+        .isPresent();
   }
 
   String region() {

@@ -34,9 +34,10 @@ public interface SourceFile {
   }
 
   /**
-   * Whether it is delimited text with a .prj. Beside a Shapefile of its stem, that is not its own.
+   * Whether it is delimited text or Parquet with a .prj. Beside a Shapefile of its stem, that is
+   * not its own.
    */
-  default boolean isTextWithPrj() {
+  default boolean isTableWithPrj() {
     return DataFiles.isReadWith(DataFiles.companionStem(name()) + ".prj", name())
         && sidecar("shp").isEmpty()
         && sidecar("prj").isPresent();

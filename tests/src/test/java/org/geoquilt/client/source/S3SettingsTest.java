@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Only settings are read here, and nothing is connected to. */
 class S3SettingsTest {
@@ -50,5 +51,15 @@ class S3SettingsTest {
             "http://127.0.0.1:3"));
     assertThat(new S3Settings(variables).region()).isEqualTo("sa-east-1");
     assertThat(new S3Settings(variables).endpoint()).endsWith(":3");
+  }
+
+  @Test
+  void testProfileWithoutKeysAsksAnonymously(@TempDir Path home) throws IOException {
+    Files.writeString(Files.createDirectory(home.resolve(".aws")).resolve("config"), CONFIG);
+    assertThat(
+            new S3Settings(Map.of("HOME", home.toString(), "AWS_PROFILE", "office")).credentials())
+        .isInstanceOf(AnonymousCredentialsProvider.class);
+    assertThat(new S3Settings(Map.of("HOME", home.toString(), "AWS_PROFILE", "typo")).credentials())
+        .isNotInstanceOf(AnonymousCredentialsProvider.class);
   }
 }
