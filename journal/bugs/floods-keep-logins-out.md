@@ -15,4 +15,5 @@
 **Then** the names that have never logged in from an address were made to count as one, so a flood of varied names spares the users who have. `testFloodOfVariedNamesSparesAUserWhoHasLoggedInFromThere` failed without that.
 Sparing every existing user lost, since a stranger could then learn which names exist. He can now learn only which have logged in from his own address.
 
-**Still open.** A slow first login can be evicted, which `testFloodOfVariedNamesSparesAFirstLogin` shows. The console's and the inner ports have no defence.
+**Still open.** A slow first login can be evicted, which `testFloodOfVariedNamesSparesAFirstLogin` shows. Until it has proved its password, it sends just what the flood sends, so any rule that spares it spares the flood.
+A random victim would do no better: the oldest already outlives 2,000 newcomers for certain. The [console](silent-sockets-block-the-console.md) and the [inner ports](strangers-use-up-a-nodes-descriptors.md) have their own pages.

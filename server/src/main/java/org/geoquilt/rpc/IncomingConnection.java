@@ -21,13 +21,21 @@ final class IncomingConnection extends Connection {
 
   final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final RpcServer server;
+  private final UnprovedConnections unproved;
   private final List<MethodDeclaration> methods = new ArrayList<>();
   private final AttachmentTable attachments = new AttachmentTable();
   private boolean draining;
 
-  IncomingConnection(EventLoop loop, RpcServer server) {
+  IncomingConnection(EventLoop loop, RpcServer server, UnprovedConnections unproved) {
     super(loop, WireFormat.PING_INTERVAL.multipliedBy(2));
     this.server = server;
+    this.unproved = unproved;
+  }
+
+  /** No frame arrives before the handshake has ended. */
+  @Override
+  void onEstablished() {
+    unproved.remove(this);
   }
 
   @Override
@@ -70,6 +78,7 @@ final class IncomingConnection extends Connection {
 
   @Override
   void onClose() {
+    unproved.remove(this);
     closed.complete(null);
   }
 }

@@ -42,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
   private final Set<String> complainedOf = ConcurrentHashMap.newKeySet();
   private final String name;
   private final Set<IncomingConnection> connections = ConcurrentHashMap.newKeySet();
+  private final UnprovedConnections unproved = new UnprovedConnections();
   private final Channel listener;
   private final int port;
   private volatile boolean stopping;
@@ -69,7 +70,8 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private Connection accept(Channel channel) {
-    IncomingConnection connection = new IncomingConnection(channel.eventLoop(), this);
+    IncomingConnection connection = new IncomingConnection(channel.eventLoop(), this, unproved);
+    unproved.add(connection);
     connections.add(connection);
     var _ = connection.closed.thenRun(() -> connections.remove(connection));
     if (stopping) {

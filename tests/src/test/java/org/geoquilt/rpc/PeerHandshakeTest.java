@@ -3,8 +3,10 @@ package org.geoquilt.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +55,22 @@ class PeerHandshakeTest {
       assertThatThrownBy(() -> call("peer", memberOf("theirs"))).isInstanceOf(RpcException.class);
       assertThatThrownBy(() -> call("another", memberOf("ours"))).isInstanceOf(RpcException.class);
       assertThat(call("peer", memberOf("ours"))).isEqualTo(1);
+    }
+  }
+
+  /** The wait is shorter than the handshake's own limit, which would close the socket too. */
+  @Test
+  void testFloodOfStrangersPushesOutOnlyItsOwnOldest() throws IOException {
+    Optional<Certificates> member = memberOf("ours");
+    try (RpcServer _ = serve(member);
+        Closer flood = Closer.create()) {
+      Socket oldest = flood.register(new Socket(address.getAddress(), address.getPort()));
+      for (int i = 0; i < 2100; i++) {
+        flood.register(new Socket(address.getAddress(), address.getPort()));
+      }
+      assertThat(call("peer", member)).isEqualTo(1);
+      oldest.setSoTimeout(10_000);
+      assertThat(oldest.getInputStream().read()).isEqualTo(-1);
     }
   }
 
