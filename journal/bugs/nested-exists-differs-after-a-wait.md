@@ -13,4 +13,6 @@
 
 **Tests.** In `LockWaitsTest`, these failed without the fixes: `testExistsWithItsOwnWithIsTestedAnew`, the first run of `testWaiterFailsRatherThanGuessItsPartners`, two new runs of `testOnlyAVolatileFunctionSeesTheHoldersOtherChanges`, and `testVolatileFunctionInReturningSeesTheHoldersOtherChanges`.
 
+A run on PostgreSQL 15 then corrected one expectation: in `RETURNING`, even a subquery that reads no row calls its function after the wait.
+
 **Cost.** A waiter with such a dependent join runs one more query. It also gets 40001 where its changed row has in fact kept its partner.

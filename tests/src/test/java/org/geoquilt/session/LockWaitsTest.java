@@ -361,7 +361,7 @@ class LockWaitsTest {
       delimiter = '#',
       value = {
         "rows_in_plain() # 3",
-        "rows_in_plain(), (SELECT count(*) FROM plain), (SELECT rows_in_plain()) # 3|2|2",
+        "rows_in_plain(), (SELECT count(*) FROM plain), (SELECT rows_in_plain()) # 3|2|3",
         "rows_from(n - 3), (SELECT p.n FROM plain p WHERE p.id = t.id) # 3|1"
       })
   void testVolatileFunctionInReturningSeesTheHoldersOtherChanges(String list, String row)

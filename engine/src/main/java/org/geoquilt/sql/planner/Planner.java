@@ -205,7 +205,7 @@ public final class Planner {
       case Statement.ReturningList outputs -> compound.outputs(outputs);
       case Statement.OverRows over -> {
         queries.bindings().bind(Statement.OverRows.NAME, over.columns(), over.rows());
-        yield queries.bindings().changing(() -> dispatch(over.statement(), queries));
+        yield queries.bindings().overWrittenRows(() -> dispatch(over.statement(), queries));
       }
       case Statement.Insert insert ->
           queries.bindings().storing(() -> new DmlPlanner(queries).insert(insert));

@@ -230,9 +230,18 @@ final class StatementBindings implements Bindings {
     return iterates;
   }
 
-  /** Plans a part of a change, and marks what a wait for a lock must know of it. */
+  /** Plans the query of an UPDATE or a DELETE, and marks what a wait for a lock must know of it. */
   PlannedQuery changing(Supplier<PlannedQuery> planning) {
-    recheckMarks = Optional.of(new RecheckMarks(functions::isVolatile));
+    return marking(new RecheckMarks(functions::isVolatile, true), planning);
+  }
+
+  /** Does the same for a list like that of RETURNING, none of which runs before the wait. */
+  PlannedQuery overWrittenRows(Supplier<PlannedQuery> planning) {
+    return marking(new RecheckMarks(functions::isVolatile, false), planning);
+  }
+
+  private PlannedQuery marking(RecheckMarks marks, Supplier<PlannedQuery> planning) {
+    recheckMarks = Optional.of(marks);
     try {
       PlannedQuery query = planning.get();
       return new PlannedQuery(query.plan(), query.columns(), query.origins(), recheckMarks);

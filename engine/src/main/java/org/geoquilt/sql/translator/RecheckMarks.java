@@ -31,14 +31,20 @@ public final class RecheckMarks {
   public static final String VOLATILE_BODY = CallSite.VOLATILE_BODY;
 
   private final Predicate<String> isVolatileFunction;
+  private final boolean runsBeforeWait;
   private final Set<Plan> joinedSubqueries = Sets.newIdentityHashSet();
   private final Set<Plan> latestScans = Sets.newIdentityHashSet();
 
   /** The scans among the arguments of calls whose bodies have not been noted yet. */
   private final Set<Plan> argumentScans = Sets.newIdentityHashSet();
 
-  /** The predicate tells whether a name is that of a volatile function in SQL. */
-  public RecheckMarks(Predicate<String> isVolatileFunction) {
+  /**
+   * The predicate tells whether a name is that of a volatile function in SQL.
+   *
+   * @param runsBeforeWait whether PostgreSQL has evaluated the query once by the time it waits
+   */
+  public RecheckMarks(Predicate<String> isVolatileFunction, boolean runsBeforeWait) {
+    this.runsBeforeWait = runsBeforeWait;
     this.isVolatileFunction = isVolatileFunction;
   }
 
@@ -71,7 +77,8 @@ public final class RecheckMarks {
 
   /** Notes a subquery that reads no outer row. It is evaluated once, with all that it calls. */
   void noteUncorrelated(RelNode query, Plan rows) {
-    if (!latestScans.isEmpty()
+    if (runsBeforeWait
+        && !latestScans.isEmpty()
         && !(selection(query) instanceof LogicalFilter where
             && marksBody(OpaqueCalls.conjuncts(where.getCondition())))) {
       Scan.allIn(rows).forEach(latestScans::remove);
