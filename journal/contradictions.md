@@ -17,7 +17,7 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 11 | Nothing is ignored. | Tried: `ANALYZE`, `VACUUM`, `CACHE` and `work_mem` are accepted, and so is `OWNER TO` a missing role. | The first four change no answer. The last warns, so that dumps load. |
 | 12 | The past reads as it did, for a day. | Tried: a restricted role gets 42501, and no partial answer. Full disks still shorten history. | The first half holds. Keeping history on full disks would refuse all loads. |
 | 13 | Deleted rows keep their space for a day. | It takes one to two days. | **Open.** Only the changelog of 0.3 says one. |
-| 14 | A restore keeps policies and the audit. | Tried: a whole restore keeps the policy. With `--snapshot`, the table comes back closed, without grants or policies. | **Open** for snapshots. The audit was not tried. |
+| 14 | A restore keeps policies and the audit. | Tried: a whole restore keeps the policy. With `--snapshot`, the table came back closed. | A snapshot now brings [the rights that held on both days](bugs/restored-snapshot-lacks-its-rights.md). `SelectiveRestoreTest` covers the audit. |
 | 15 | Filters keep SRIDs apart. | Tried with an equality, a range, a list and `ST_SRID`. | It holds. |
 | 16 | A load keeps every value or fails. | A Shapefile has no checksum. | A damaged coordinate cannot be told from a true one. |
 | 17 | Work is equal, and only ids and totals travel. | Exchanges move rows, and the busiest of 400 workers has twice the mean. | **Open**, as `work-is-not-equal` and `some-questions-do-not-scale`. |

@@ -24,5 +24,5 @@ Likewise, a known producer with a lower number than the backup's may be another 
 The cases `restore-frees-appended-loads`, `restore-frees-labels-of-living-rows`, `restore-lets-a-producer-load-twice`, `restore-misplaces-a-producer-of-two-tables`, `restored-labels-lose-their-tables`, `restore-leaves-a-producer-behind` and `second-restore-leaves-a-producer-ahead` hold.
 `restore-keeps-a-producers-lost-numbers` holds only because the restore warns.
 
-**Cost.** Up to four reads of `system.loads` in a restore. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails.
+**Cost.** One read of `system.loads` in a restore. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails.
 Beside other tables, a restore reaches back only as far as the records of recent loads, so the repetition of one that failed in its commit frees less.

@@ -163,8 +163,8 @@ public final class PastSnapshot {
   }
 
   /**
-   * The same without grants and policies, which may name columns and tables that did not exist yet,
-   * and without the tables whose rows are gone.
+   * The same with the {@linkplain #withRightsOfBothDays rights of both days}, and without the
+   * tables whose rows are gone.
    */
   public Snapshot definitionsForDump() {
     Namespace namespace = definitions.namespace();
@@ -175,14 +175,28 @@ public final class PastSnapshot {
         .withVersion(version)
         .withNamespace(
             namespace.replace(
-                List.of(),
-                namespace.tables().stream()
-                    .map(
-                        table ->
-                            table.withRights(
-                                table.owner(),
-                                table.protection().withGrants(List.of()).withPolicies(List.of())))
-                    .toList()));
+                List.of(), namespace.tables().stream().map(this::withRightsOfBothDays).toList()));
+  }
+
+  /**
+   * Keeps only the grants that held then and still do, so that a restore shows nobody a row that
+   * was hidden then, and undoes no REVOKE. If the owner, the policies or the switches have changed,
+   * there is no saying what such a grant should show, so none is kept, and no policy.
+   */
+  private CatalogObject withRightsOfBothDays(Table table) {
+    CatalogObject then = objects.getOrDefault(table.oid(), table);
+    Protection today = table.protection();
+    boolean isAlike =
+        version >= present.rightsSince()
+            && then.owner().equals(table.owner())
+            && then.protection().policies().equals(today.policies())
+            && then.protection().options().equals(today.options());
+    return table.withRights(
+        table.owner(),
+        isAlike
+            ? today.withGrants(
+                today.grants().stream().filter(then.protection().grants()::contains).toList())
+            : today.withGrants(List.of()).withPolicies(List.of()));
   }
 
   private List<Table> tablesWithoutRows() {

@@ -266,8 +266,9 @@ public final class LoadRecords {
    * of the tables that are left.
    *
    * @param left the tables that may hold the rows of loads, as of this version
+   * @return the version up to which loads stay
    */
-  public void takeBackLost(long restore, List<Table> left, long version) {
+  public long takeBackLost(long restore, List<Table> left, long version) {
     CatalogEntries.retryUntil(entries::catchUp);
     List<LoadRecord> recent = recent();
     Set<Long> oids = left.stream().map(Table::oid).collect(Collectors.toSet());
@@ -282,7 +283,7 @@ public final class LoadRecords {
     // Where the producers stood is known only as far back as the records of loads go.
     long after = lastChange == 0 ? 0 : Math.max(lastChange, trimmedThrough());
     if (after >= version) {
-      return;
+      return after;
     }
     Range<Long> lost = Range.openClosed(after, version);
     producers.takeBack(restore, after, version);
@@ -293,6 +294,7 @@ public final class LoadRecords {
             .distinct()
             .toList());
     archive.takeBack(restore, lost);
+    return after;
   }
 
   /** See {@link LoadTrimmer#keepLast}. */

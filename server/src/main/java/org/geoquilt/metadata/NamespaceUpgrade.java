@@ -3,13 +3,13 @@ package org.geoquilt.metadata;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.data.format.EarlierSystemTables;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.parser.TableReferences;
@@ -25,19 +25,6 @@ final class NamespaceUpgrade {
    * running.
    */
   private static final String TEMPORARY = "pg_temp_";
-
-  /**
-   * The tables of {@code pg_catalog} in those formats. A name without a schema meant them first.
-   */
-  private static final Set<String> SYSTEM_TABLES =
-      Set.of(
-          """
-          pg_am pg_attrdef pg_attribute pg_auth_members pg_class pg_collation pg_constraint
-          pg_database pg_db_role_setting pg_depend pg_description pg_enum pg_extension pg_index
-          pg_inherits pg_namespace pg_policy pg_proc pg_publication pg_publication_namespace
-          pg_publication_rel pg_roles pg_sequence pg_settings pg_stat_activity pg_statistic_ext
-          pg_stats pg_tables pg_tablespace pg_trigger pg_type pg_user"""
-              .split("\\s"));
 
   private Namespace namespace;
   private long nextOid;
@@ -104,7 +91,7 @@ final class NamespaceUpgrade {
     for (TableName name : names) {
       boolean inPublic =
           name.schema() == null
-              ? !SYSTEM_TABLES.contains(name.name())
+              ? !EarlierSystemTables.NAMES.contains(name.name())
               : name.schema().equals(TableName.PUBLIC);
       if (inPublic
           && namespace.relation(Schema.PUBLIC.oid(), name.name()).orElse(null)

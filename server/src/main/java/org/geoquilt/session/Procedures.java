@@ -99,10 +99,12 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         Load load = transaction.load("CALL");
         load.noteRestore();
         Snapshot latest = services.catalog().latest();
-        services
-            .catalog()
-            .loadRecords()
-            .takeBackLost(load.id(), tablesOfLoads(latest.namespace()), latest.version());
+        long after =
+            services
+                .catalog()
+                .loadRecords()
+                .takeBackLost(load.id(), tablesOfLoads(latest.namespace()), latest.version());
+        notices.accept(Notice.of("the commit will take back the loads after version " + after));
       }
       case "system.create_snapshot/1" ->
           history.createSnapshot(arguments.getFirst().strip(), context.setting(Setting.AS_OF));

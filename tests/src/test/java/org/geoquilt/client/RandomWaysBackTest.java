@@ -180,7 +180,6 @@ class RandomWaysBackTest extends RestoreFixture {
     }
     sql.run("CREATE VIEW s.common AS SELECT id FROM s.a WHERE s.is_common(kind)");
     List<String> all = state();
-    List<String> sight = sight();
     sql.run("CALL system.create_snapshot('now')");
     trip.backUp(backup);
     sql.run("CALL system.release_snapshot('now')");
@@ -190,13 +189,7 @@ class RandomWaysBackTest extends RestoreFixture {
     restore(Optional.empty(), relations());
     assertThat(state()).as("restore --table").containsExactlyElementsOf(all);
     restore(Optional.of("now"), List.of());
-    assertThat(state())
-        .as("restore --snapshot, which has no grants and policies")
-        .isSubsetOf(all)
-        .containsAll(
-            all.stream()
-                .filter(line -> !line.startsWith("rights|") && !sight.contains(line))
-                .toList());
+    assertThat(state()).as("restore --snapshot").containsExactlyElementsOf(all);
   }
 
   /** Returns the SQLSTATE of a load, or "stored". */

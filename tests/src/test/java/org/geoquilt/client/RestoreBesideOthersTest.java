@@ -11,7 +11,10 @@ import java.util.Optional;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks restores of a snapshot or a table into a cluster that has gone on since. */
 class RestoreBesideOthersTest extends RestoreFixture {
@@ -51,6 +54,41 @@ class RestoreBesideOthersTest extends RestoreFixture {
 
     assertThat(sql.run("SELECT name FROM system.definitions WHERE kind IN ('schema', 'function')"))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM t; ALTER TABLE t RENAME rare TO seldom  | 1
+          ALTER TABLE t ADD later int; GRANT SELECT (later) ON t TO eve | 1
+          GRANT SELECT (rare) ON t TO eve                     | 1
+          REVOKE SELECT (id) ON t FROM eve                    | 42501
+          DELETE FROM t; ALTER POLICY common ON t USING (true) | 42501
+          ALTER TABLE t DISABLE ROW LEVEL SECURITY            | 42501
+          DROP TABLE t                                        | 42501
+          """)
+  void testSnapshotBringsTheRightsThatHeldBothThenAndAtTheBackup(String change, String seen)
+      throws Exception {
+    sql.run("DROP ROLE IF EXISTS eve; CREATE ROLE eve");
+    sql.run(
+        """
+        CREATE TABLE t (id int, rare boolean); INSERT INTO t VALUES (1, false), (2, true);
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY common ON t USING (NOT rare);
+        GRANT SELECT (id) ON t TO eve
+        """);
+    backUpWithSnapshot(change);
+    sql.run("DROP TABLE IF EXISTS t");
+    restore("s");
+
+    try (SqlClient eve = new SqlClient(cluster.connect())) {
+      eve.run("SET ROLE eve");
+      String query = "SELECT id FROM t";
+      assertThat(seen.equals("42501") ? List.of(eve.failure(query)) : eve.run(query))
+          .containsExactly(seen);
+      assertThat(eve.failure("SELECT rare FROM t")).isEqualTo("42501");
+    }
   }
 
   @Test

@@ -175,6 +175,25 @@ class RestoredLabelsTest extends RestoreFixture {
   }
 
   @Test
+  void testProducerThatStaysBehindTheBackupIsNamed() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:slow:1");
+    load("producer:slow:2");
+    trip.backUp(backup);
+    sql.run("CALL system.forget_producer('slow')");
+    load("producer:slow:1");
+    sql.run("CREATE TABLE aside AS TABLE fixes; DROP TABLE fixes");
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add).run();
+    } finally {
+      sql.run("CALL system.forget_producer('slow')");
+    }
+
+    assertThat(remarks).last().asString().endsWith("stored up to: producer:slow:2");
+  }
+
+  @Test
   void testRestoreThatFailsTakesNothingBack() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");
     load("spared");

@@ -2,7 +2,6 @@ package org.geoquilt.client.backup;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
 
@@ -24,43 +24,51 @@ import org.geoquilt.client.TextResults;
  */
 record LaterLoads(Connection connection, Manifest backup) {
   private static final int LABELS_IN_A_REMARK = 10;
-  private static final String WITHOUT_TABLES =
-      "SELECT label FROM system.loads WHERE label <> '' AND state = 'committed' AND cardinality(tables) = 0 ORDER BY version";
   private static final String POSITIONS =
       "SELECT 'producer:' || name || ':' || number::text FROM system.producers";
 
-  /** Makes that part of the open transaction, and returns the labels for {@link #report}. */
-  Set<String> takeBack() throws SQLException {
-    Set<String> later = unsaved();
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("CALL system.forget_lost_loads()");
+  /** Makes that part of the open transaction, and returns remarks. */
+  List<String> takeBack() throws SQLException {
+    Map<String, Long> versions = new HashMap<>();
+    Set<String> later = new LinkedHashSet<>();
+    for (List<String> load :
+        TextResults.rows(
+            connection,
+            "SELECT label, version, cardinality(tables) FROM system.loads WHERE label <> '' AND state = 'committed' ORDER BY version")) {
+      versions.put(load.getFirst(), Long.parseLong(load.get(1)));
+      if (load.getLast().equals("0")) {
+        later.add(load.getFirst());
+      }
     }
-    return later;
+    List<String> positions = TextResults.values(connection, POSITIONS);
+    positions.stream().filter(each -> !versions.containsKey(each)).forEach(later::add);
+    later.removeAll(Set.copyOf(Lists.transform(backup.labels(), SavedLabel::label)));
+
+    long lastStaying = forgetLostLoads();
+    // A position that is not listed goes back only if no load stays.
+    Predicate<String> stays = label -> versions.getOrDefault(label, 1L) <= lastStaying;
+    Map<String, String> behind = behind(positions.stream().filter(stays).toList());
+    later.removeAll(behind.keySet());
+    return Stream.of(
+            remark(
+                "the backup lacks %d labelled loads that have no table. Their labels are free, so send them again",
+                later.stream().filter(stays.negate()).toList()),
+            remark(
+                "the backup lacks %d labelled loads that have no table. Their labels stay committed, since other tables may have their rows. Send those that are lost under new ones",
+                later.stream().filter(stays).toList()),
+            remark(
+                "%d producers keep lower numbers than the backup has. If they are the same feeds, their loads are stored up to",
+                behind.values()))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
-  /** Frees the room of what was taken back, once the restore has committed, and returns remarks. */
-  List<String> report(Set<String> later) {
+  /** Returns the version up to which loads stay, with which the gateway's notice ends. */
+  private long forgetLostLoads() throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(true);
-      statement.execute("CALL system.forget_labels(0)");
-      Set<String> staying = unsaved();
-      Map<String, String> behind = behind();
-      return Stream.of(
-              remark(
-                  "the backup lacks %d labelled loads that have no table. Their labels are free, so send them again",
-                  Sets.difference(later, staying)),
-              remark(
-                  "the backup lacks %d labelled loads that have no table. Their labels stay committed, since other tables may have their rows. Send those that are lost under new ones",
-                  Sets.difference(staying, behind.keySet())),
-              remark(
-                  "%d producers have lower numbers here than in the backup, and keep them. If they are the same, do not send their loads again, up to",
-                  behind.values()))
-          .flatMap(Optional::stream)
-          .toList();
-    } catch (SQLException e) {
-      return List.of(
-          "Warning: the restore is done, but could not list the loads that the backup lacks: "
-              + e.getMessage());
+      statement.execute("CALL system.forget_lost_loads()");
+      String notice = statement.getWarnings().getMessage();
+      return Long.parseLong(notice.substring(notice.lastIndexOf(' ') + 1));
     }
   }
 
@@ -74,22 +82,14 @@ record LaterLoads(Connection connection, Manifest backup) {
                     String.join(", ", Iterables.limit(labels, LABELS_IN_A_REMARK))));
   }
 
-  private Set<String> unsaved() throws SQLException {
-    Set<String> labels = new LinkedHashSet<>(TextResults.values(connection, WITHOUT_TABLES));
-    labels.addAll(
-        TextResults.values(connection, POSITIONS + " EXCEPT SELECT label FROM system.loads"));
-    labels.removeAll(Set.copyOf(Lists.transform(backup.labels(), SavedLabel::label)));
-    return labels;
-  }
-
-  /** Returns the positions of producers here, each with a higher one that the backup has. */
-  private Map<String, String> behind() throws SQLException {
+  /** Returns those of the positions that the backup has a higher one for, each with that. */
+  private Map<String, String> behind(List<String> positions) {
     Map<String, String> saved = new HashMap<>();
     backup.labels().stream()
         .filter(SavedLabel::isPosition)
         .forEach(each -> saved.put(producerOf(each.label()), each.label()));
     Map<String, String> behind = new TreeMap<>();
-    for (String here : TextResults.values(connection, POSITIONS)) {
+    for (String here : positions) {
       String there = saved.getOrDefault(producerOf(here), here);
       if (numberOf(there) > numberOf(here)) {
         behind.put(here, there);

@@ -40,7 +40,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
       "SET default_transaction_read_only = off; SET statement_timeout = 0;"
           + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
           + " SET geoquilt.as_of = ''; SET search_path = public;"
-          + " SET idle_session_timeout = 0; SET lock_timeout = 0";
+          + " SET idle_session_timeout = 0; SET lock_timeout = 0; SET client_min_messages = notice";
 
   /** The kinds of definitions that need all the users to exist. */
   private static final Set<String> RIGHTS = Set.of("schema rights", "rights", "broken policy");
@@ -79,6 +79,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
             selection.from(
                 backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
             directory);
+    OwnerlessBackup.of(backup).setSearchPath(connection);
     List<Manifest.Definition> before = Manifest.Definition.readAll(connection);
     RestoredBindings bindings = new RestoredBindings(before, backup);
     SavedSchemaRights ofSchemas =
@@ -127,9 +128,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
-    boolean isFull = selection.equals(RestoreSelection.EVERYTHING);
-    LaterLoads laterLoads = new LaterLoads(connection, manifest);
-    Set<String> later = isFull ? laterLoads.takeBack() : Set.of();
+    if (selection.equals(RestoreSelection.EVERYTHING)) {
+      said.addAll(new LaterLoads(connection, manifest).takeBack());
+    }
     SavedLabel.restoreAll(connection, manifest.labels());
     manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
@@ -138,9 +139,6 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSystems);
     said.addAll(DefinitionRunner.messages(connection.getWarnings()));
     connection.commit();
-    if (isFull) {
-      said.addAll(laterLoads.report(later));
-    }
     said.forEach(remarks);
     return manifest;
   }
@@ -213,7 +211,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     List<Manifest.Definition> rights =
         Stream.concat(
                 ofSchemas.stream(),
-                manifest.definitions().stream()
+                Stream.concat(
+                        manifest.definitions().stream(),
+                        OwnerlessBackup.of(manifest).owners().stream())
                     .filter(each -> each.kind().equals("rights") || each.isPolicy())
                     .filter(each -> made.contains(each.name())))
             .toList();

@@ -162,9 +162,21 @@ final class LoadCommitter {
         preparation.releasePriority();
       }
     }
+    if (restores) {
+      deleteLabelsTakenBack();
+    }
     List<Part> added = staged.stream().map(StagedPart::part).toList();
     preparation.awaitMerging(added, writes.base(), Duration.ofNanos(System.nanoTime() - began));
     return committed;
+  }
+
+  /** They no longer count, so a failure costs only room, until labels are next forgotten. */
+  private void deleteLabelsTakenBack() {
+    try {
+      catalog.loadRecords().forgetLabelsBefore(0);
+    } catch (SqlException e) {
+      LOG.warn("the labels that a restore took back still take room: {}", e.getMessage());
+    }
   }
 
   /** Gets an epoch's rows synced, without announcing them to the controller. */
