@@ -110,6 +110,71 @@ class MovingDataTest {
   }
 
   @Test
+  void testRulesMeanTheSameAfterADump() {
+    sql(
+        geoquilt,
+        """
+        CREATE TABLE nests (
+          kind text, seen timestamptz DEFAULT '2024-06-01' CHECK (seen >= '2024-05-31 12:00'),
+          day date DEFAULT '03/04/2024', geom geometry);
+        INSERT INTO nests VALUES
+          ('crow', '2024-05-31 23:00', '2024-03-20', 'POINT(1 1)'), ('owl', DEFAULT, DEFAULT, 'POINT(2 2)');
+        CREATE FUNCTION common(name text) RETURNS boolean RETURN name <> 'owl';
+        CREATE FUNCTION quoted(text) RETURNS boolean LANGUAGE sql AS $$SELECT $1 = 'crow'$$;
+        CREATE FUNCTION meets(a geometry, geometry) RETURNS boolean RETURN a && $2 AND meets.a && $2;
+        CREATE FUNCTION counted(area geometry) RETURNS bigint STABLE
+          RETURN (SELECT count(*) FROM nests WHERE geom && area AND common(kind) AND quoted(kind));
+        CREATE VIEW june AS SELECT kind FROM nests WHERE seen >= '2024-06-01' AND meets(geom, geom);
+        CREATE VIEW spring AS SELECT kind FROM nests WHERE day > '03/04/2024';
+        CREATE MATERIALIZED VIEW total AS SELECT counted('LINESTRING(0 0,5 5)'::geometry);
+        GRANT SELECT ON nests TO warden; ALTER TABLE nests ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY every ON nests USING (true);
+        CREATE POLICY plain ON nests AS RESTRICTIVE USING (common(kind) AND quoted(kind));
+        ALTER TABLE nests RENAME TO kept; CREATE TABLE nests (kind text, geom geometry)
+        """);
+    String abroad = " options='-c TimeZone=Europe/Berlin -c DateStyle=DMY'";
+    String question =
+        """
+        TABLE june; TABLE spring; TABLE total; SELECT counted('POINT(1 1)');
+        BEGIN; INSERT INTO kept DEFAULT VALUES RETURNING seen = '2024-06-01 00:00+00', day; ROLLBACK;
+        SET ROLE warden; SELECT kind FROM kept""";
+    String expected = sql(geoquilt, question);
+    assertThat(expected)
+        .startsWith("owl\ncrow\n1\n1\n")
+        .contains("t|2024-03-04")
+        .endsWith("crow\n");
+
+    String dump = dump(geoquilt, "--no-owner");
+    script(postgis + abroad, dump);
+    sql(geoquilt, "DROP TABLE kept, nests CASCADE; DROP FUNCTION common, quoted, meets CASCADE");
+    script(geoquilt + abroad, dump);
+
+    assertThat(sql(postgis, question)).isEqualTo(expected);
+    assertThat(sql(geoquilt, question)).isEqualTo(expected);
+
+    // Now the stored texts have their schemas already.
+    sql(postgis, "DROP TABLE kept, nests CASCADE; DROP FUNCTION common, quoted, meets CASCADE");
+    script(postgis, dump(geoquilt, "--no-owner"));
+    assertThat(sql(postgis, question)).isEqualTo(expected);
+  }
+
+  @Test
+  void testAuditedRelationsComeBackFromADump() {
+    sql(
+        geoquilt,
+        """
+        CREATE TABLE t AS SELECT 1 AS n; CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE t;
+        ALTER TABLE t SET (audit_reads); ALTER VIEW v SET (audit_reads); ALTER TABLE m SET (audit_reads)""");
+    Programs.run(List.of("pg_restore", "--clean", "-d", geoquilt, dump(geoquilt, "-Fc")));
+
+    assertThat(
+            sql(
+                geoquilt,
+                "SELECT count(*), (TABLE m) FROM pg_class WHERE reloptions::text ~ 'audit_reads=true'"))
+        .isEqualTo("3|1\n");
+  }
+
+  @Test
   void testDumpNamesWhatIsLacking() {
     sql(
         postgis,

@@ -70,7 +70,9 @@ final class DdlGrammar {
       text.addAll(tokens.consumedBy(tokens::skip));
     }
     Map<Protection.Option, Boolean> options =
-        !materialised && tokens.accept("with") ? PolicyGrammar.parameters(tokens) : Map.of();
+        materialised
+            ? auditOption(tokens)
+            : tokens.accept("with") ? PolicyGrammar.parameters(tokens) : Map.of();
     text.addAll(tokens.consumedBy(tokens::skipRest));
     Tokens rest = new Tokens(PlanBuilder.concat(Lexer.tokens("CREATE VIEW"), text));
     rest.expect("create", "view");
@@ -138,13 +140,32 @@ final class DdlGrammar {
     tokens.refuse("on", "commit");
     tokens.refuse("partition", "by");
     tokens.refuse("inherits");
+    Map<Protection.Option, Boolean> options = auditOption(tokens);
     if (tokens.accept("with")) {
       TableBuilder builder = new TableBuilder(definition);
       storageParameters(tokens).accept(builder);
       definition = builder.table();
     }
     return new Statement.CreateTable(
-        table, ifNotExists, definition.columns(), definition.rules(), elements.identities());
+        table,
+        ifNotExists,
+        definition.columns(),
+        definition.rules(),
+        elements.identities(),
+        options);
+  }
+
+  /** Reads {@code WITH (audit_reads)}, which a dump has for a table or a materialised view. */
+  private static Map<Protection.Option, Boolean> auditOption(Tokens tokens) {
+    if (!tokens.at("with", "(", "audit_reads")) {
+      return Map.of();
+    }
+    tokens.expect("with");
+    Map<Protection.Option, Boolean> options = PolicyGrammar.parameters(tokens);
+    if (options.size() > 1) {
+      throw SqlException.unsupported("a view's option on a relation that stores rows");
+    }
+    return options;
   }
 
   /**

@@ -8,6 +8,7 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -36,6 +37,7 @@ public final class FunctionText {
     List<Token> body =
         TimeLiterals.forAnySession(
             calls.text(),
+            SessionZone.settings(),
             () ->
                 FunctionCheck.columnsOf(
                     new FunctionBody(function, environment.names()), environment));
@@ -51,6 +53,13 @@ public final class FunctionText {
       }
     }
     return new UserFunction(function.identity(), withBody(function, body).definition(), sources);
+  }
+
+  /** Returns whether it has a RETURN body without a name that release 0.3 left unbound. */
+  static boolean isBound(UserFunction function, NameResolver names) {
+    return startOfBody(function) >= 0
+        && (!function.sources().isEmpty()
+            || new FunctionBody(function, names).relations().isEmpty());
   }
 
   /** Returns the body as a view, for finding what it depends on. */

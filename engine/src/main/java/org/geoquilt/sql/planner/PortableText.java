@@ -5,28 +5,34 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.parser.TableReferences;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TableReference;
 
 /**
  * Writes stored SQL, which is read under {@link SearchPath#PUBLIC}, as a dump needs it. A dump is
- * restored with an empty search path, under which PostgreSQL finds neither a table nor any of
- * PostGIS's functions, types and operators without its schema.
+ * restored with an empty search path, under which PostgreSQL finds neither a table, nor a user's
+ * function, nor any of PostGIS's functions, types and operators without its schema.
  */
 public record PortableText(NameEnvironment session) {
   private static final Pattern TYPE = Pattern.compile("geometry|geography|box[23]d|h3index");
@@ -43,9 +49,10 @@ public record PortableText(NameEnvironment session) {
   /** Returns a view's query, with the view's own names for the columns. */
   public String ofView(Table view, boolean qualified) {
     List<Token> query = queryOf(view);
-    String text = qualified ? qualify(query, 0, query.size()) : Token.written(query);
+    String text = qualified ? qualify(query, 0, query.size(), List.of()) : Token.written(query);
     List<String> names = view.namedColumns().stream().map(Column::name).toList();
-    return names.isEmpty() || new Observer("", true).headings(query).equals(Optional.of(names))
+    return names.isEmpty()
+            || new Observer("", true, List.of()).headings(query).equals(Optional.of(names))
         ? text
         : "SELECT * FROM (%s) AS %s (%s)"
             .formatted(
@@ -58,7 +65,7 @@ public record PortableText(NameEnvironment session) {
   public boolean needsKeys(Table view) {
     List<Token> query = queryOf(view);
     return query.stream().anyMatch(token -> token.is("group"))
-        && new Observer("", false).headings(query).isEmpty();
+        && new Observer("", false, List.of()).headings(query).isEmpty();
   }
 
   /** Returns an expression over a table's columns with all its names qualified. It may be empty. */
@@ -67,7 +74,39 @@ public record PortableText(NameEnvironment session) {
       return expression;
     }
     List<Token> query = Lexer.tokens("SELECT " + expression + " FROM " + table.sql());
-    return qualify(query, 1, 1 + Lexer.tokens(expression).size());
+    return qualify(query, 1, 1 + Lexer.tokens(expression).size(), List.of());
+  }
+
+  /** Returns a function's RETURN clause, or nothing if its body is not bound. */
+  public Optional<String> ofBody(UserFunction function, boolean qualified) {
+    return unlessRefused(() -> FunctionText.isBound(function, publicNames()))
+        .filter(bound -> bound)
+        .flatMap(_ -> unlessRefused(() -> returnClause(function, qualified)));
+  }
+
+  private String returnClause(UserFunction function, boolean qualified) {
+    FunctionDefinition definition =
+        FunctionDefinition.of(FunctionText.current(function, session.snapshot().namespace()));
+    List<Token> body = definition.body();
+    if (!qualified) {
+      return "RETURN " + Token.written(body.subList(1, body.size()));
+    }
+    // The named parameters are the columns of a row that has the function's name.
+    String row =
+        definition.parameters().stream()
+            .filter(each -> !each.name().isEmpty())
+            .map(
+                each ->
+                    "NULL::" + QueryInliner.sql(each.type()) + " AS " + Quoting.name(each.name()))
+            .collect(
+                Collectors.joining(
+                    ", ", "FROM (SELECT ", ") AS " + Quoting.name(function.bareName())));
+    List<Token> query = PlanBuilder.concat(body, Lexer.tokens(row));
+    return "RETURN " + qualify(query, 1, body.size(), definition.parameterTypes());
+  }
+
+  private NameResolver publicNames() {
+    return new NameResolver(session, SearchPath.PUBLIC);
   }
 
   /** Does the same for what follows a column of an index. */
@@ -82,7 +121,8 @@ public record PortableText(NameEnvironment session) {
         ViewText.current(view.view().orElseThrow(), session.snapshot().namespace()));
   }
 
-  private String qualify(List<Token> query, int from, int to) {
+  private String qualify(List<Token> stored, int from, int to, List<Type> parameters) {
+    List<Token> query = withPlainTimes(stored, parameters);
     List<TableReference> references = new TableReferences(query).all();
     Set<Integer> databases = databaseNames(query, references);
     Set<Integer> tables =
@@ -90,21 +130,55 @@ public record PortableText(NameEnvironment session) {
             .filter(table -> !table.name().isQualified() && !table.name().name().startsWith("pg_"))
             .map(table -> nameAt(query, table))
             .collect(Collectors.toSet());
-    Set<Integer> operators = spatialOperators(query);
+    Set<Integer> functions = ownCalls(query);
+    Set<Integer> operators = spatialOperators(query, parameters);
     List<Token> qualified = new ArrayList<>();
     for (int at = from; at < to; at++) {
       Token token = query.get(at);
       if (databases.contains(at) || databases.contains(at - 1)) {
         continue;
-      } else if (operators.contains(at)) {
+      } else if (operators.contains(at) && !query.get(at - 1).is(".")) {
         qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
         continue;
-      } else if (tables.contains(at) || isOfExtension(query, at)) {
+      } else if (tables.contains(at) || functions.contains(at) || isOfExtension(query, at)) {
         qualified.addAll(Lexer.tokens(PREFIX));
       }
       qualified.add(token);
     }
     return Token.written(qualified);
+  }
+
+  /** Stored times are read in UTC and with the month first, and a dump in any way. */
+  private List<Token> withPlainTimes(List<Token> query, List<Type> parameters) {
+    return unlessRefused(
+            () ->
+                TimeLiterals.forAnySession(
+                    query,
+                    TimeSettings.DEFAULT,
+                    () -> new Observer("", true, parameters).headings(query)))
+        .orElse(query);
+  }
+
+  /** Returns the positions of the calls of functions in SQL that lack their schema. */
+  private Set<Integer> ownCalls(List<Token> query) {
+    return unlessRefused(() -> FunctionBody.parse(query)).stream()
+        .flatMap(parsed -> parsed.calls().values().stream())
+        .filter(call -> !call.name().contains("."))
+        .filter(call -> !FunctionBody.overloads(call, query, publicNames()).isEmpty())
+        .map(CallSite::start)
+        .collect(Collectors.toSet());
+  }
+
+  /** No stored text, which an earlier release may have written, can stop a dump. */
+  private static <T> Optional<T> unlessRefused(Supplier<T> analysis) {
+    try {
+      return Optional.of(analysis.get());
+    } catch (SqlException error) {
+      if (!error.blamesStatement()) {
+        throw error;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Finds them before tables and columns. A dump may be restored under another name. */
@@ -158,9 +232,9 @@ public record PortableText(NameEnvironment session) {
   }
 
   /** Returns their positions. Only types tell them apart: {@code &&} also compares arrays. */
-  private Set<Integer> spatialOperators(List<Token> query) {
+  private Set<Integer> spatialOperators(List<Token> query, List<Type> parameters) {
     Set<Integer> positions = new HashSet<>();
-    Observer all = new Observer("", true);
+    Observer all = new Observer("", true, parameters);
     if (query.stream().anyMatch(token -> token.kind() == Token.Kind.OPERATOR)) {
       var _ = all.headings(query);
     }
@@ -169,7 +243,7 @@ public record PortableText(NameEnvironment session) {
       if (token.kind() == Token.Kind.OPERATOR && all.spatial.contains(token.text())) {
         List<Token> probed = new ArrayList<>(query);
         probed.set(at, new Token(Token.Kind.OPERATOR, PROBE));
-        Observer one = new Observer(token.text(), true);
+        Observer one = new Observer(token.text(), true, parameters);
         if (one.headings(probed).isPresent() && one.spatial.contains(PROBE)) {
           positions.add(at);
         }
@@ -184,24 +258,21 @@ public record PortableText(NameEnvironment session) {
     private final String probed;
     private final boolean usesKeys;
 
-    Observer(String probed, boolean usesKeys) {
+    private final List<Type> parameters;
+
+    Observer(String probed, boolean usesKeys, List<Type> parameters) {
+      this.parameters = parameters;
       this.probed = probed;
       this.usesKeys = usesKeys;
     }
 
     /** Returns nothing if the query has an error. */
     Optional<List<String>> headings(List<Token> query) {
-      try {
-        return Optional.of(
-            Planner.describe(new Statement.Query(query), this, List.of()).columns().stream()
-                .map(Column::name)
-                .toList());
-      } catch (SqlException error) {
-        if (!error.blamesStatement()) {
-          throw error;
-        }
-        return Optional.empty();
-      }
+      return unlessRefused(
+          () ->
+              Planner.describe(new Statement.Query(query), this, parameters).columns().stream()
+                  .map(Column::name)
+                  .toList());
     }
 
     @Override
@@ -225,7 +296,7 @@ public record PortableText(NameEnvironment session) {
           && !function.equals("||")) {
         spatial.add(function);
       }
-      if (function.matches("pg_get_\\w+def")) {
+      if (function.matches("pg_get_\\w+(def|sqlbody)")) {
         // Its value would be this very text.
         return Optional.of(new Expr.Constant(null, Type.TEXT));
       }

@@ -102,13 +102,13 @@ public final class TimeLiterals {
         () -> FunctionCheck.columnsOf(body, environment));
   }
 
-  /** Returns this session's text as it may be put among the tokens of any session's statement. */
-  static List<Token> forAnySession(List<Token> written, Supplier<?> planning) {
+  /** Returns an author's text as it may be put among the tokens of any session's statement. */
+  static List<Token> forAnySession(List<Token> written, TimeSettings author, Supplier<?> planning) {
     List<Token> fixed = written;
     for (DateOrder order : DateOrder.values()) {
       // No session has this zone, so a literal that means the same in it does so in all.
       TimeSettings reader = new TimeSettings(ZoneOffset.ofTotalSeconds(1), order);
-      fixed = unambiguous(fixed, SessionZone.settings(), reader, planning);
+      fixed = unambiguous(fixed, author, reader, planning);
     }
     return fixed;
   }

@@ -234,7 +234,8 @@ public sealed interface Statement {
       boolean ifNotExists,
       List<Column> columns,
       List<TableRule> rules,
-      Map<String, SequenceClauses> identities)
+      Map<String, SequenceClauses> identities,
+      Map<Protection.Option, Boolean> options)
       implements Definition {}
 
   /** Without {@code withRules}, only the columns are copied. */

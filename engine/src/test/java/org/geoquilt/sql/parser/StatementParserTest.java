@@ -51,6 +51,7 @@ class StatementParserTest {
                     new Column("a", Type.VARCHAR, List.of("5"), true),
                     new Column("g", Type.GEOMETRY, List.of("point", "4326"), false)),
                 List.of(),
+                Map.of(),
                 Map.of()));
   }
 

@@ -83,17 +83,22 @@ public final class DdlStatements {
       case Statement.ChangeRights change -> new RightsStatements(context, names).run(change);
       case Statement.CreateTable create ->
           create(
-              create.table(), create.ifNotExists(), () -> definitionOf(create), create::identities);
+              create.table(),
+              create.ifNotExists(),
+              create.options(),
+              () -> definitionOf(create),
+              create::identities);
       case Statement.CreateTableLike like ->
           create(
               like.table(),
               like.ifNotExists(),
+              Map.of(),
               () -> copyOf(like),
               () -> columnSequences().identitiesLike(context.table(like.model())));
-      case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false);
+      case Statement.CreateTableAs create -> createAs(create, "CREATE TABLE AS", false, Map.of());
       case Statement.CreateView view ->
           view.materialised()
-              ? createAs(view.rows(), "CREATE MATERIALIZED VIEW", true)
+              ? createAs(view.rows(), "CREATE MATERIALIZED VIEW", true, view.options())
               : createView(view);
       case Statement.Refresh refresh -> refresh(refresh.view());
       case Statement.AlterTable alter -> new TableAlteration(context, writes, names).run(alter);
@@ -203,7 +208,7 @@ public final class DdlStatements {
       warn("the query of view \"%s\" does not work: %s".formatted(rows.table(), e.getMessage()));
     }
     if (columns != null && (view.materialised() || !rules.isEmpty())) {
-      create(load, schema, rows.table(), columns, rules);
+      create(load, context.newIdentity(schema, rows.table().name()), columns, rules);
     }
     return new StatementResult.Done("CALL");
   }
@@ -215,24 +220,27 @@ public final class DdlStatements {
   private StatementResult create(
       TableName name,
       boolean ifNotExists,
+      Map<Protection.Option, Boolean> options,
       Supplier<Table> definition,
       Supplier<Map<String, SequenceClauses>> identities) {
     Load load = context.transaction().load("CREATE TABLE");
     Schema schema = context.creationSchema(name, temporary);
     if (names.isFree(schema, name.name(), ifNotExists)) {
-      Table table = definition.get().withIdentity(context.newIdentity(schema, name.name()));
+      Table table =
+          definition
+              .get()
+              .withIdentity(withOptions(context.newIdentity(schema, name.name()), options));
       Table numbered = columnSequences().define(table, identities.get());
       RowRules.requireValid(create(load, names.withIndexesNamed(load, numbered, false)), context);
     }
     return new StatementResult.Done("CREATE TABLE");
   }
 
-  private Table create(
-      Load load, Schema schema, TableName name, List<Column> columns, List<TableRule> rules) {
-    RelationIdentity identity = context.newIdentity(schema, name.name());
+  private static Table create(
+      Load load, RelationIdentity identity, List<Column> columns, List<TableRule> rules) {
     return create(
         load,
-        new Table(0, name.name(), columns, List.of()).withIdentity(identity).withRules(rules));
+        new Table(0, identity.name(), columns, List.of()).withIdentity(identity).withRules(rules));
   }
 
   static Table create(Load load, Table definition) {
@@ -268,24 +276,25 @@ public final class DdlStatements {
         : new Table(0, "", plain, List.of());
   }
 
-  private StatementResult createAs(Statement.CreateTableAs create, String tag, boolean isView) {
+  private StatementResult createAs(
+      Statement.CreateTableAs create,
+      String tag,
+      boolean isView,
+      Map<Protection.Option, Boolean> options) {
     Load load = context.transaction().load(tag);
     Schema schema = context.creationSchema(create.table(), temporary);
     if (!names.isFree(schema, create.table().name(), create.ifNotExists())) {
       return new StatementResult.Done(tag);
     }
     List<TableRule> rules = isView ? viewOf(schema, create, true) : List.of();
+    Supplier<RelationIdentity> identity =
+        () -> withOptions(context.newIdentity(schema, create.table().name()), options);
     if (!create.withData()) {
-      create(
-          load,
-          schema,
-          create.table(),
-          Planner.describe(create, context, List.of()).columns(),
-          rules);
+      create(load, identity.get(), Planner.describe(create, context, List.of()).columns(), rules);
       return new StatementResult.Done(tag);
     }
     PlannedQuery query = context.plan(create).lasting();
-    Table table = create(load, schema, create.table(), query.columns(), rules);
+    Table table = create(load, identity.get(), query.columns(), rules);
     long rows = writes.appendAll(load, table, query);
     // Without rows it is a mere definition, which leaves the label to the load that follows it.
     if (rows > 0) {
@@ -339,15 +348,15 @@ public final class DdlStatements {
       load.ddl().drop(old.id());
       create(
           load,
-          old.withIdentity(withOptions(replacing(old, schema), create))
+          old.withIdentity(withOptions(replacing(old, schema), create.options()))
               .withColumns(columns, ColumnIds.ofNew(columns.size()))
               .withRules(rules));
     } else if (names.isFree(schema, name.name(), false)) {
       create(
           load,
-          new Table(0, name.name(), columns, List.of())
-              .withIdentity(withOptions(context.newIdentity(schema, name.name()), create))
-              .withRules(rules));
+          withOptions(context.newIdentity(schema, name.name()), create.options()),
+          columns,
+          rules);
     }
     // This fails if the view now reads itself, or is nested too deeply to be read.
     String read = "TABLE " + new TableName(schema.name(), name.name()).sql();
@@ -366,13 +375,13 @@ public final class DdlStatements {
   }
 
   private static RelationIdentity withOptions(
-      RelationIdentity identity, Statement.CreateView view) {
+      RelationIdentity identity, Map<Protection.Option, Boolean> options) {
     Protection protection =
         identity
             .protection()
             .with(Protection.Option.SECURITY_BARRIER, false)
             .with(Protection.Option.SECURITY_INVOKER, false);
-    for (Map.Entry<Protection.Option, Boolean> option : view.options().entrySet()) {
+    for (Map.Entry<Protection.Option, Boolean> option : options.entrySet()) {
       protection = protection.with(option.getKey(), option.getValue());
     }
     return identity.withProtection(protection);

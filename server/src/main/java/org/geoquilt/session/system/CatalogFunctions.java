@@ -49,13 +49,14 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "shobj_description",
           "pg_get_statisticsobjdef_columns",
           "pg_get_triggerdef",
-          "pg_get_function_sqlbody",
           "pg_get_partkeydef" ->
           text(null);
       case "pg_get_viewdef" -> viewDefinition();
       case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
           lookUp(Type.TEXT, 1, new PgFunctions(database).arguments());
       case "pg_get_function_result" -> lookUp(Type.TEXT, 1, new PgFunctions(database).results());
+      case "pg_get_function_sqlbody" ->
+          lookUp(Type.TEXT, 1, new PgFunctions(database).boundBodies());
       case "acldefault" -> defaultAcl();
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->

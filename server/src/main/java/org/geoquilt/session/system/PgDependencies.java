@@ -80,10 +80,13 @@ record PgDependencies(SystemCatalog database) {
                     NORMAL));
   }
 
-  /** A function that returns a table's rows can be created only after that table. */
+  /** A function comes after what its body is bound to, and the table whose rows it returns. */
   private Stream<Object[]> ofFunctions() {
     List<Object[]> rows = new ArrayList<>();
     for (UserFunction function : database.namespace().functions()) {
+      for (long source : oidsOf(function.sources())) {
+        rows.add(onRelation(CatalogOids.PROCEDURE, Oids.shown(function.oid()), source, NORMAL));
+      }
       TableName returned = FunctionDefinition.of(function).rowsOf();
       if (returned != null) {
         database.tables().stream()

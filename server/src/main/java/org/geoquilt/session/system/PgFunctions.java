@@ -2,13 +2,18 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
@@ -23,6 +28,12 @@ import org.geoquilt.sql.tree.TableName;
 record PgFunctions(SystemCatalog database) {
   private static final long INTERNAL_LANGUAGE = 12;
   private static final long SQL_LANGUAGE = 14;
+
+  private record Reading(String role, boolean qualified) {}
+
+  /** A dump asks for one body at a time, and each such query would plan them all. */
+  private static final Cache<Namespace, Map<Reading, List<Object[]>>> BODIES =
+      Caffeine.newBuilder().weakKeys().softValues().build();
 
   List<SystemView> views() {
     return List.of(
@@ -106,6 +117,27 @@ record PgFunctions(SystemCatalog database) {
   /** Returns each function's oid with the value of {@code pg_get_function_result}. */
   Stream<Object[]> results() {
     return all().map(each -> row(Oids.shown(each.oid()), result(FunctionDefinition.of(each))));
+  }
+
+  /**
+   * Returns the oid of each function that has one with the value of {@code
+   * pg_get_function_sqlbody}.
+   */
+  Stream<Object[]> boundBodies() {
+    Reading reading = new Reading(database.authority().name(), database.qualifiesNames());
+    Map<Reading, List<Object[]>> known =
+        BODIES.get(database.namespace(), _ -> new ConcurrentHashMap<>());
+    if (!known.containsKey(reading)) {
+      known.put(
+          reading,
+          all()
+              .flatMap(
+                  each ->
+                      database.portable().ofBody(each, reading.qualified()).stream()
+                          .map(body -> row(Oids.shown(each.oid()), body)))
+              .toList());
+    }
+    return known.get(reading).stream();
   }
 
   private static String result(FunctionDefinition definition) {
