@@ -16,3 +16,11 @@
 **Among many savepoints.** Only the first and the last 500 kept their state, so a program's own savepoint was lost among those of JDBC's `autosave`. A driver repeats one name, so 1,000 more are now kept whose names no later one has taken. `SavepointsTest.testSavepointAmongThoseOfADriverIsKept` failed without that.
 
 **Left.** Beyond those, the connection still ends, as `testSavepointAmongThousandsOfOtherNamesIsKept` shows. Each state has a copy of the transaction's edits, so keeping all would take quadratic memory.
+
+**Other options.** These were weighed for the savepoints of different names, and none was built:
+
+| option | why not |
+|---|---|
+| Keep all, and count them against the user's memory | A long block that never goes back would then fail with 53200, though it commits today |
+| Hold the middle ones by soft references | They would count as live heap until it is short, and the outcome would depend on the collector |
+| An undo log in place of copies | It is the real fix, but changes every part of a load that has a savepoint |

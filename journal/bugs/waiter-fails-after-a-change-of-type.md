@@ -7,7 +7,7 @@
 **Cause.** Its result was described before the wait, with the old type. PostgreSQL waits when it parses.
 
 **Fix.** The description of a change with `RETURNING` waits for the table, if the gateway has been told that somebody wants it alone. It keeps no lock, because no right has been checked yet.
-So a second change of type that gets in between still gives 0A000.
+So a second change of type that gets in between still gives 0A000. `LockWaitsTest.testWaiterReturnsAColumnWhoseTypeIsChangedAgain` is expected to fail, as `waiter-fails-after-two-changes-of-type`. To keep the lock, a description would first have to check the right to write, which was not built.
 
 **Test.** `LockWaitsTest.testWaiterReturnsAColumnWhoseTypeHasChanged` failed without the fix.
 

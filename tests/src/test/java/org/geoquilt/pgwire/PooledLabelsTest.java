@@ -9,10 +9,13 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +43,36 @@ class PooledLabelsTest {
   @ParameterizedTest
   @CsvSource({"transaction, SET LOCAL", "session, SET"})
   void testLabelDoesNotReachNextClient(String mode, String set) throws Exception {
+    List<String> stored =
+        rowsAfter(
+            mode,
+            port -> {
+              String load =
+                  "BEGIN; " + set + " geoquilt.load_label = 'june'; INSERT INTO t VALUES (%s)";
+              assertThat(send(port, load.formatted("NULL"))).isEqualTo("23502");
+              assertThat(send(port, "INSERT INTO t VALUES (1)")).isEmpty();
+              assertThat(send(port, load.formatted(2) + "; COMMIT")).isEmpty();
+              assertThat(send(port, load.formatted(2) + "; COMMIT")).isEqualTo("23G01");
+              assertThat(send(port, "INSERT INTO t VALUES (3)")).isEmpty();
+            });
+    assertThat(stored).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  @KnownBug(name = "failed-commit-reaches-the-next-client", failsWith = "40000")
+  void testLostBlockDoesNotFailTheCommitOfTheNextClient() throws Exception {
+    List<String> stored =
+        rowsAfter(
+            "transaction",
+            port -> {
+              assertThat(send(port, "BEGIN; INSERT INTO t VALUES (NULL)")).isEqualTo("23502");
+              assertThat(send(port, "COMMIT")).isEmpty();
+            });
+    assertThat(stored).isEmpty();
+  }
+
+  /** Gives the clients the port of a new pooler, and returns what they have stored. */
+  private List<String> rowsAfter(String mode, IntConsumer clients) throws Exception {
     try (TestCluster cluster = new TestCluster(1);
         SqlClient direct = new SqlClient(cluster.connect())) {
       direct.run("CREATE USER ann PASSWORD 'secret' IN ROLE loader");
@@ -48,16 +81,11 @@ class PooledLabelsTest {
       Process pooler = startPooler(CONFIGURATION.formatted(cluster.port(1), port, mode));
       try {
         TestCluster.await(() -> send(port, "SELECT 1").isEmpty());
-        String load = "BEGIN; " + set + " geoquilt.load_label = 'june'; INSERT INTO t VALUES (%s)";
-        assertThat(send(port, load.formatted("NULL"))).isEqualTo("23502");
-        assertThat(send(port, "INSERT INTO t VALUES (1)")).isEmpty();
-        assertThat(send(port, load.formatted(2) + "; COMMIT")).isEmpty();
-        assertThat(send(port, load.formatted(2) + "; COMMIT")).isEqualTo("23G01");
-        assertThat(send(port, "INSERT INTO t VALUES (3)")).isEmpty();
+        clients.accept(port);
       } finally {
         pooler.destroyForcibly().waitFor();
       }
-      assertThat(direct.run("SELECT n FROM t ORDER BY n")).containsExactly("1", "2", "3");
+      return direct.run("SELECT n FROM t ORDER BY n");
     }
   }
 

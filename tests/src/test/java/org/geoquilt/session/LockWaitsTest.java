@@ -24,6 +24,8 @@ class LockWaitsTest {
   private static final String INCREMENT = "UPDATE t SET n = n + 1";
   private static final String IMPATIENT = "SET LOCAL lock_timeout = 1; ";
 
+  private static final String WAITERS =
+      "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
   private static final String NESTED_EXISTS =
       "DELETE FROM t WHERE EXISTS (SELECT FROM plain p WHERE p.n = t.n"
           + " AND EXISTS (SELECT FROM plain q WHERE q.id = t.id))";
@@ -84,8 +86,7 @@ class LockWaitsTest {
   private Future<List<String>> startWaiting(SqlClient client, String sql, int waiters) {
     FutureTask<List<String>> task = new FutureTask<>(() -> client.run(sql));
     Thread.startVirtualThread(task);
-    String count = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
-    TestCluster.await(() -> task.isDone() || ann.sees(count, Integer.toString(waiters)));
+    TestCluster.await(() -> task.isDone() || ann.sees(WAITERS, Integer.toString(waiters)));
     assertThat(task).isNotDone();
     return task;
   }
@@ -454,6 +455,32 @@ class LockWaitsTest {
     Future<?> waiting = startWaiting(bob, INCREMENT + " RETURNING n", 1);
     ann.run("COMMIT");
     assertThat(stateOf(waiting)).isEqualTo("ok");
+  }
+
+  @Test
+  @KnownBug(name = "waiter-fails-after-two-changes-of-type", failsWith = "0A000")
+  void testWaiterReturnsAColumnWhoseTypeIsChangedAgain() throws Exception {
+    ann.run("BEGIN; ALTER TABLE t ALTER n TYPE bigint");
+    bob.run("BEGIN");
+    Future<?> waiting = startWaiting(bob, INCREMENT + " RETURNING n", 1);
+    Future<?> second = startWaiting(eve, "BEGIN; ALTER TABLE t ALTER n TYPE numeric", 2);
+    ann.run("COMMIT");
+    TestCluster.await(() -> waiting.isDone() || (second.isDone() && ann.sees(WAITERS, "1")));
+    if (!waiting.isDone()) {
+      eve.run("COMMIT");
+    }
+    assertThat(stateOf(waiting)).isEqualTo("ok");
+  }
+
+  @Test
+  @KnownBug(name = "definitions-conflict-where-postgresql-waits", failsWith = "could not serialize")
+  void testGrantLetsAnOpenAlterationCommit() throws Exception {
+    ann.run("BEGIN; ALTER TABLE plain ADD m int DEFAULT 0");
+    FutureTask<?> grant = new FutureTask<>(() -> bob.run("GRANT SELECT ON plain TO PUBLIC"));
+    Thread.startVirtualThread(grant);
+    TestCluster.await(() -> grant.isDone() || eve.sees(WAITERS, "1"));
+    ann.run("COMMIT");
+    assertThat(rowsOf("plain")).isEqualTo("1|1|0 2|2|0");
   }
 
   @Test
