@@ -92,7 +92,7 @@ final class RestoreMarkers {
         attemptsIn(stored)
             .map(
                 each ->
-                    versionOf(each).filter(taken::contains).isEmpty()
+                    versionOf(each).filter(taken).isEmpty()
                         ? each
                         : each.toBuilder()
                             .clearTakenBackBy()

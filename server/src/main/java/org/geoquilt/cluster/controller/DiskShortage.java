@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -25,7 +26,7 @@ final class DiskShortage {
   /** Looks into a shortage that the workers have reported, and says whether history must go. */
   boolean confirm(Layout layout) {
     // The nodes do not measure at one instant, so a single survey can miss a file.
-    return mustGiveWay(survey.get(), layout) && mustGiveWay(survey.get(), layout);
+    return Stream.generate(survey).limit(2).allMatch(uses -> mustGiveWay(uses, layout));
   }
 
   private static boolean mustGiveWay(Map<String, DiskSurvey.Use> uses, Layout layout) {
