@@ -66,4 +66,16 @@ class OwnSettingsTest {
     assertThat(sql.failure("ALTER ROLE ALL SET standard_conforming_strings = off"))
         .isEqualTo("0A000");
   }
+
+  @Test
+  void testAllIdentifiersAreQuotedOnRequest() throws SQLException {
+    sql.run("SET quote_all_identifiers = true");
+    assertThat(
+            sql.run(
+                "SELECT quote_ident(n), format('%s', 1) FROM (VALUES ('a'), ('b\"'::name)) v (n) ORDER BY n"))
+        .containsExactly("\"a\"|1", "\"b\"\"\"|1");
+    assertThat(sql.failure("SELECT format('%I', 'a')")).isEqualTo("0A000");
+    sql.run("RESET quote_all_identifiers");
+    assertThat(sql.run("SELECT quote_ident('a'), format('%I', 'a')")).containsExactly("a|a");
+  }
 }

@@ -83,6 +83,7 @@ public record Setting(
   static final String SUPERUSER = "is_superuser";
   public static final String ROLE = "role";
   static final String NO_ROLE = "none";
+  static final String QUOTE_ALL = "quote_all_identifiers";
 
   /** Checked before any pattern, which nothing could stop. */
   private static final int MAX_NAME = 500;
@@ -129,6 +130,9 @@ public record Setting(
                   false),
               free("extra_float_digits", "1", "[1-3]"),
               free("bytea_output", "hex", "hex"),
+              // Off, as in PostgreSQL. pg_dump turns it on for --quote-all-identifiers. There is no
+              // gain to measure; see journal/bugs/quote-all-identifiers-is-ignored.md.
+              free(QUOTE_ALL, "off", ON_OR_OFF),
               reported("server_version", SERVER_VERSION, ""),
               reported("server_encoding", "UTF8", ""),
               reported("client_encoding", "UTF8", "'?(utf[-_]?8|unicode|sql_ascii)'?"),
@@ -151,7 +155,7 @@ public record Setting(
   private static final Pattern IGNORED =
       Pattern.compile(
           "(enable|jit|max_parallel|min_parallel|parallel|log|lc)_\\w+|\\w+_(mem|cost|timeout)|jit"
-              + "|synchronous_commit|synchronize_seqscans|quote_all_identifiers|row_security|xmloption"
+              + "|synchronous_commit|synchronize_seqscans|row_security|xmloption"
               + "|escape_string_warning|default_(tablespace|table_access_method)|.+\\..+");
 
   private static Setting free(String name, String initial, String values) {
@@ -242,7 +246,7 @@ public record Setting(
   private String canonical(String value) {
     return switch (name) {
       case AS_OF -> AsOf.canonical(value);
-      case "default_" + READ_ONLY, CONFORMING_STRINGS -> isOn(value) ? "on" : "off";
+      case "default_" + READ_ONLY, CONFORMING_STRINGS, QUOTE_ALL -> isOn(value) ? "on" : "off";
       case "default_" + ISOLATION, "client_min_messages" -> key(value);
       default -> isDuration(name) ? inLargestUnit(value) : value;
     };

@@ -333,6 +333,10 @@ public final class Settings {
     return Setting.isOn(get(Setting.CONFORMING_STRINGS));
   }
 
+  public boolean quotesAllIdentifiers() {
+    return Setting.isOn(get(Setting.QUOTE_ALL));
+  }
+
   public boolean keepsRowOrder() {
     return Setting.isOn(get(Setting.KEEP_ROW_ORDER));
   }

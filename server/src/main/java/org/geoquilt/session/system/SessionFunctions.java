@@ -45,6 +45,8 @@ public record SessionFunctions(
               Placeholders.occurIn(arguments)
                   ? Placeholders.ofCall(Type.TEXT, arguments, Type.TEXT, Type.BOOLEAN)
                   : currentSetting(arguments);
+          case "quote_ident", "format" ->
+              settings.quotesAllIdentifiers() ? quotingAll(function, arguments) : null;
           case "current_schemas" ->
               Placeholders.occurIn(arguments)
                   ? Placeholders.ofCall(Type.TEXT_ARRAY, arguments, Type.BOOLEAN)
@@ -52,6 +54,22 @@ public record SessionFunctions(
                       names.currentSchemas(isTrue(arguments.getFirst())), Type.TEXT_ARRAY);
           default -> null;
         });
+  }
+
+  /** The workers' functions quote a name only where it needs that. Null leaves the call to them. */
+  private static Expr quotingAll(String function, List<Expr> arguments) {
+    if (function.equals("quote_ident") && arguments.size() == 1) {
+      Expr mark = new Constant("\"", Type.TEXT);
+      Expr name =
+          Expressions.call("replace", arguments.getFirst(), mark, new Constant("\"\"", Type.TEXT));
+      return Expressions.call("||", Expressions.call("||", mark, name), mark);
+    }
+    if (function.equals("format")
+        && !(arguments.getFirst() instanceof Constant(String template, Type _)
+            && !template.contains("I"))) {
+      throw SqlException.unsupported("%I under quote_all_identifiers", "Use quote_ident.");
+    }
+    return null;
   }
 
   /** The patterns G and D stand for the separators of {@code lc_numeric}. */
