@@ -30,4 +30,4 @@ These were not tried:
 - The restore of a materialised view over a table function, and the hint of a backup whose snapshot has a lost tile.
 - Gateways that exit after a forced recovery, and a forced recovery after a tile's workers were all removed.
 
-By reading, `status` by the PG variables still exits with 0 beside a dead worker without tiles.
+`status` by the PG variables [now counts](bugs/status-overlooks-a-dead-worker.md) a dead worker without tiles.

@@ -53,6 +53,10 @@ final class StatusCommand implements Callable<Integer> {
       FROM system.workers
       """;
 
+  /** Its tiles may have been rebuilt, but it is missed until it is drained. */
+  private static final String MISSING_WORKERS =
+      "SELECT name || ' is down' FROM system.workers WHERE state = 'down' AND NOT draining";
+
   @Mixin ServerOption options;
 
   @Override
@@ -63,8 +67,10 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   /** What a gateway knows, and whether the cluster has settled. */
-  private static boolean showMembers(BenchServer server) throws SQLException {
+  static boolean showMembers(BenchServer server) throws SQLException {
+    Set<String> troubles = new LinkedHashSet<>();
     try (Connection connection = server.open("geoquilt status")) {
+      troubles.addAll(TextResults.values(connection, MISSING_WORKERS));
       TextResults.rows(connection, MEMBERS)
           .forEach(row -> System.out.printf("%-15s %-9s %s%n", row.toArray()));
       TextResults.values(
@@ -73,7 +79,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     TileHealth.of(server).describe().forEach(System.out::println);
     Settling settling = new Settling(server);
-    Set<String> troubles = new LinkedHashSet<>(settling.troubles());
+    troubles.addAll(settling.troubles());
     troubles.addAll(settling.silentGateways());
     System.out.println(
         troubles.isEmpty() ? "All replicas are up to date." : String.join("\n", troubles));

@@ -268,7 +268,7 @@ public record History(
         object ->
             object.withRights(
                 roles.contains(object.owner()) ? Role.ADMINISTRATOR.sqlName() : object.owner(),
-                object.protection().forRoles(other -> !roles.contains(other)));
+                object.protection().withoutDroppedRoles(other -> !roles.contains(other)));
     return withRevisions(
         revisions.stream()
             .map(

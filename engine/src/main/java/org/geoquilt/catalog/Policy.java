@@ -72,6 +72,16 @@ public record Policy(
         name, command, permissive, roles.stream().filter(kept).toList(), using, check, sources);
   }
 
+  /**
+   * Returns the policy without the roles that have been dropped. Nothing says who their members
+   * were, so a restrictive policy that loses one applies to everybody.
+   */
+  public Policy withoutDroppedRoles(Predicate<String> exists) {
+    return permissive || roles.stream().allMatch(exists)
+        ? forRoles(exists)
+        : new Policy(name, command, false, List.of(Grant.PUBLIC), using, check, sources);
+  }
+
   public boolean reads(long relation) {
     return sources.stream().anyMatch(source -> source.oid() == relation);
   }

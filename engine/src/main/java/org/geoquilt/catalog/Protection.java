@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -106,6 +107,16 @@ public record Protection(
 
   /** Leaves out the grants, and the roles of policies, that name any other role than these. */
   public Protection forRoles(Predicate<String> roles) {
+    return forRoles(roles, Policy::forRoles);
+  }
+
+  /** Does the same to a protection that is to come back, which must not show anybody more. */
+  public Protection withoutDroppedRoles(Predicate<String> exists) {
+    return forRoles(exists, Policy::withoutDroppedRoles);
+  }
+
+  private Protection forRoles(
+      Predicate<String> roles, BiFunction<Policy, Predicate<String>, Policy> narrow) {
     Predicate<String> kept = roles.or(Set.of(Grant.PUBLIC, Grant.OWNER)::contains);
     return withGrants(
             grants.stream()
@@ -113,7 +124,7 @@ public record Protection(
                 .toList())
         .withPolicies(
             policies.stream()
-                .map(each -> each.forRoles(kept))
+                .map(each -> narrow.apply(each, kept))
                 .filter(each -> !each.roles().isEmpty())
                 .toList());
   }

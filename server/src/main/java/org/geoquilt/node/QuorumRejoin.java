@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
@@ -50,6 +51,13 @@ final class QuorumRejoin implements AutoCloseable {
   /** Asked of an election's winner, by one that would follow it. It reads no log. */
   private static final RpcMethod.Unary<CopyReport, CopyReport> FOLLOW =
       new RpcMethod.Unary<>("gate/Follow", CopyReport.class, CopyReport.class);
+
+  /** Asked of a voter that lags, by one that would take its place. */
+  private static final RpcMethod.Unary<CopyReport, CopyReport> STEP_BACK =
+      new RpcMethod.Unary<>("gate/StepBack", CopyReport.class, CopyReport.class);
+
+  /** Voters that commit nothing for this long are taken to be unable to form a quorum. */
+  private static final Duration DEADLOCK_LIMIT = Duration.ofSeconds(20);
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
   private static final Duration PURGE_PAUSE = Duration.ofSeconds(30);
@@ -104,6 +112,7 @@ final class QuorumRejoin implements AutoCloseable {
     }
     node.server().serve(REPORT, asker -> rejoin.answer(asker, rejoin.report()));
     node.server().serve(FOLLOW, asker -> rejoin.answer(asker, rejoin.applied()));
+    node.server().serve(STEP_BACK, rejoin::stepBackFor);
     rejoin.join(forced, node.directory()::report);
     node.repeat("purge ZooKeeper's logs", PURGE_PAUSE, rejoin::purge);
     return rejoin;
@@ -229,12 +238,27 @@ final class QuorumRejoin implements AutoCloseable {
   }
 
   private void withdrawIfOutdated(CopyReport other) {
+    withdrawIf(
+        running ->
+            running
+                .read(copy -> HistoryRule.mustWithdraw(describe(copy, true), other))
+                .orElse(false),
+        Coordinator.name(other.number()) + " has a later history of the catalog");
+  }
+
+  private CopyReport stepBackFor(CopyReport other) {
+    withdrawIf(
+        _ -> true, Coordinator.name(other.number()) + " is further ahead, and finds no quorum");
+    return known;
+  }
+
+  private void withdrawIf(Predicate<EmbeddedZooKeeper> isDue, String reason) {
     EmbeddedZooKeeper running = server;
     if (running != null
         && !running.isInQuorum()
-        && running.read(copy -> HistoryRule.mustWithdraw(describe(copy, true), other)).orElse(false)
+        && isDue.test(running)
         && withdrawing.compareAndSet(false, true)) {
-      LOG.warn("{} has a later history of the catalog", Coordinator.name(other.number()));
+      LOG.warn(reason);
       Thread.ofPlatform().daemon().name("rejoin").start(() -> withdraw(running));
     }
   }
@@ -264,6 +288,7 @@ final class QuorumRejoin implements AutoCloseable {
     private final Set<Integer> heard = new HashSet<>();
 
     private long lastWithoutRefusal = began;
+    private long lastWithoutDeadlock = began;
 
     Attempts(boolean forced, Consumer<String> status) {
       this.forced = forced;
@@ -291,9 +316,23 @@ final class QuorumRejoin implements AutoCloseable {
           displaced = proceed.displaced();
           boolean allowed = obey(relyOnOthersIfInDoubt(proceed.verdict(), others));
           lastWithoutRefusal = System.nanoTime();
+          breakDeadlock(!allowed && proceed.verdict() instanceof Verdict.CommitThrough, others);
           yield allowed;
         }
       };
+    }
+
+    private void breakDeadlock(boolean couldNotCommit, List<CopyReport> others) {
+      if (!couldNotCommit || inDoubt || displaced) {
+        lastWithoutDeadlock = System.nanoTime();
+      } else if (System.nanoTime() - lastWithoutDeadlock > DEADLOCK_LIMIT.toNanos()) {
+        RejoinRule.laggards(
+                known.inElection(),
+                others.stream().map(CopyReport::inElection).toList(),
+                ensemble.size())
+            .forEach(laggard -> ask(STEP_BACK, laggard, known));
+        lastWithoutDeadlock = System.nanoTime();
+      }
     }
 
     private boolean obey(Verdict verdict) {

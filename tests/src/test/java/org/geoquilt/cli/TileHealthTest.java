@@ -65,6 +65,22 @@ class TileHealthTest {
     }
   }
 
+  @Test
+  void testDeadWorkerWithoutTilesFailsStatusUnlessItIsDrained() throws Exception {
+    try (TestCluster cluster = new TestCluster(4);
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.run("CALL system.drain('worker-4')");
+      cluster.kill("worker-4");
+      TestCluster.await(
+          () -> client.sees("SELECT tiles FROM system.workers WHERE state = 'down'", "0"));
+      TestCluster.await(() -> new Settling(serverOf(cluster)).troubles().isEmpty());
+      assertThat(StatusCommand.showMembers(serverOf(cluster))).isTrue();
+
+      client.run("CALL system.undrain('worker-4')");
+      assertThat(StatusCommand.showMembers(serverOf(cluster))).isFalse();
+    }
+  }
+
   private static BenchServer serverOf(TestCluster cluster) {
     return new BenchServer(
         List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "geoquilt", TestCluster.PASSWORD);

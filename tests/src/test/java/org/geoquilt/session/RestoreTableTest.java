@@ -7,6 +7,8 @@ import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks {@code system.restore_table}. */
 class RestoreTableTest {
@@ -120,5 +122,28 @@ class RestoreTableTest {
     history.commit(restore("burns", good));
     assertThat(history.read("", "TABLE burns")).containsExactly("1");
     history.commit("DROP TABLE burns", "INSERT INTO old_fires DEFAULT VALUES");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP ROLE helpers",
+        "DROP ROLE helpers; CREATE ROLE helpers; GRANT helpers TO ann"
+      })
+  void testRestrictivePolicyOutlivesItsRole(String change) throws SQLException {
+    history.commit("DROP TABLE IF EXISTS eyries", "DROP ROLE IF EXISTS helpers");
+    String before =
+        history.commit(
+            "CREATE ROLE helpers",
+            "GRANT helpers TO ann",
+            "CREATE TABLE eyries AS SELECT generate_series(1, 2) AS id",
+            "GRANT SELECT ON eyries TO PUBLIC",
+            "ALTER TABLE eyries ENABLE ROW LEVEL SECURITY",
+            "CREATE POLICY everything ON eyries USING (true)",
+            "CREATE POLICY common ON eyries AS RESTRICTIVE TO helpers USING (id = 1)");
+    history.commit("DROP TABLE eyries", change);
+    history.commit(restore("eyries", before));
+
+    assertThat(history.readAs("ann", "", "TABLE eyries")).containsExactly("1");
   }
 }

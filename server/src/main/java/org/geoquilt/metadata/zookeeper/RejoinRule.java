@@ -73,4 +73,19 @@ public final class RejoinRule {
         ? new Verdict.Vote()
         : new Verdict.Await(first.stream().sorted().toList());
   }
+
+  /**
+   * Returns the voters that should stop voting, if they are enough for a quorum and form none, as
+   * beside a dead link. This server must not vote beside them, since it could make a quorum with
+   * one that lags. So those that lag behind it step back, which is as safe as a restart, and the
+   * third rule puts it in their place.
+   */
+  public static List<Integer> laggards(Report self, List<Report> others, int size) {
+    return others.size() + 1 < size
+        ? List.of()
+        : others.stream()
+            .filter(other -> other.voting && other.position.compareTo(self.position) < 0)
+            .map(Report::number)
+            .toList();
+  }
 }

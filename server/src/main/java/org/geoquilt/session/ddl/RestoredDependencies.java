@@ -307,6 +307,7 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
   /** Returns the protection of a dropped object, less the roles that no longer exist. */
   Protection lastProtection(CatalogObject last) {
     return last.protection()
-        .forRoles(role -> !editor.context().rights().authorityOf(role).roles().isEmpty());
+        .withoutDroppedRoles(
+            role -> !editor.context().rights().authorityOf(role).roles().isEmpty());
   }
 }

@@ -97,7 +97,7 @@ public record RightsDump(Namespace namespace, Predicate<String> exists, Casts ca
               });
     }
     relation.protection().policies().stream()
-        .map(policy -> policy.forRoles(this::isKnown))
+        .map(policy -> policy.withoutDroppedRoles(this::isKnown))
         .filter(policy -> !policy.roles().isEmpty())
         .forEach(policy -> statements.add(policy(name, (Table) relation, policy)));
     statements.addAll(grants(ObjectClass.of(relation) + " " + name, relation));

@@ -63,7 +63,7 @@ public record SystemTables(
             "workers",
             """
             name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8,
-            sickness text, warming bool
+            sickness text, warming bool, draining bool
             """,
             this::workers),
         new SystemView(
@@ -132,7 +132,8 @@ public record SystemTables(
                       disks.containsKey(worker.name()) ? disks.get(worker.name()).bytes() : null,
                       cpu.get(worker.name()),
                       worker.sickness().orElse(null),
-                      warming.get(worker.name())));
+                      warming.get(worker.name()),
+                      worker.draining()));
     }
   }
 

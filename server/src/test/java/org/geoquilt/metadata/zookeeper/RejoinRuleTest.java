@@ -121,4 +121,21 @@ class RejoinRuleTest {
   void withoutTheRuleTheModelLosesCommits() {
     assertThat(IntStream.range(0, 100)).anyMatch(seed -> run(seed, false).lost);
   }
+
+  @Test
+  void testLaggardBehindADeadLinkStepsBackForAServerThatThenJoinsTheFreshest() {
+    Report freshest = new Report(1, true, new LogPosition(1, 9));
+    Report laggard = new Report(2, true, new LogPosition(1, 3));
+    Report self = new Report(3, false, new LogPosition(1, 8));
+    assertThat(RejoinRule.decide(self, List.of(freshest, laggard), 3))
+        .isInstanceOf(Verdict.CommitThrough.class);
+    assertThat(RejoinRule.laggards(self, List.of(freshest, laggard), 3)).containsExactly(2);
+    assertThat(RejoinRule.laggards(self, List.of(freshest, laggard), 5)).isEmpty();
+
+    Report withdrawn = new Report(2, false, laggard.position());
+    assertThat(RejoinRule.decide(self, List.of(freshest, withdrawn), 3))
+        .isInstanceOf(Verdict.Vote.class);
+    assertThat(RejoinRule.decide(withdrawn, List.of(freshest, self), 3))
+        .isInstanceOf(Verdict.Await.class);
+  }
 }
