@@ -17,6 +17,8 @@
 | An export that is loaded again keeps the order of places. | [Mended](bugs/copied-out-rows-follow-hidden-places.md), but for `query --files`. |
 | `PARTITION BY geom` stores rows by their places. | [Mended](bugs/partitions-follow-hidden-places.md). |
 | `UPDATE ... FROM` picks its partner by its place. | [Mended](bugs/limit-in-an-update-follows-places.md). |
+| `CREATE POLICY` accepts a function whose body is a query, and its readers get 0A000. | It stays, as the manual says of such bodies. A refusal would be worse: `psql` goes on with a dump, so a lost restrictive policy would show its hidden rows. |
+| A materialised view without rows gives 55000 before 42501. | Mended; `SmallRightsTest.testLackOfARightComesBeforeAViewsLackOfRows` failed without the fix. |
 | A loader renames a table like a staging table. | [Mended](bugs/staging-name-erases-the-past.md). |
 | A missing table is named `pg_search_path.t`. | It no longer is. |
 | `pg_restore --clean`, subscripts of `jsonb`, `\dconfig`, and the keys of `ST_AsMVT`. | [Mended](bugs/more-small-sql-differences.md). |

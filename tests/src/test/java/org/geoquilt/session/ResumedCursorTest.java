@@ -2,6 +2,7 @@ package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,17 +119,61 @@ class ResumedCursorTest extends RightsFixture {
     SqlClient other = logIn("ann", 1);
     List<CompletableFuture<String>> failures =
         List.of(readEndlessly("taken", ann), readEndlessly("left_alone", other));
-    TestCluster.await(
-        () ->
-            administrator.sees(
-                "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'running'",
-                "2"));
+    awaitRunning(2);
 
     administrator.run("DROP TABLE left_alone; REVOKE SELECT ON taken FROM ann");
 
     assertThat(failures.getFirst().join()).isEqualTo("42501");
     administrator.run("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'");
     assertThat(failures.getLast().join()).isEqualTo("57014");
+  }
+
+  /** Once a second witness has been stopped, a whole look at the changed grants has ended. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          reassigned | _view | 57014 | REASSIGN OWNED BY $_owner TO geoquilt
+          narrowed   |       | 57014 | REVOKE SELECT ON $ FROM ann; GRANT SELECT (n) ON $ TO ann
+          shifted    |       | 42501 | REVOKE SELECT ON $ FROM ann; GRANT SELECT (note) ON $ TO ann
+          unlent     | _view | 42501 | ALTER TABLE $ OWNER TO geoquilt
+          """)
+  void testRunningQueryStopsOnlyIfItHasLostWhatItReads(
+      String table, String suffix, String state, String change) throws SQLException {
+    administrator.run("CREATE ROLE " + table + "_owner");
+    administrator.run(
+        """
+        CREATE TABLE $ AS SELECT generate_series(1, 20000) AS n, '' AS note; CREATE VIEW $_view AS TABLE $;
+        ALTER TABLE $ OWNER TO $_owner; ALTER VIEW $_view OWNER TO $_owner;
+        CREATE TABLE $_witness AS TABLE $; GRANT SELECT ON $, $_view, $_witness TO ann"""
+            .replace("$", table));
+    CompletableFuture<String> failure = readEndlessly(table + Strings.nullToEmpty(suffix), ann);
+    awaitRunning(1);
+
+    administrator.run(change.replace("$", table));
+    for (int look = 0; look < 2; look++) {
+      administrator.run("GRANT SELECT ON %s_witness TO ann".formatted(table));
+      CompletableFuture<String> witness = readEndlessly(table + "_witness", logIn("ann", 1));
+      TestCluster.await(
+          () ->
+              administrator.sees(
+                  "SELECT count(*) FROM system.queries WHERE state = 'running' AND user_name = 'ann' AND sql LIKE '%witness%'",
+                  "1"));
+      administrator.run("REVOKE SELECT ON %s_witness FROM ann".formatted(table));
+      assertThat(witness.join()).isEqualTo("42501");
+    }
+
+    administrator.run("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'ann'");
+    assertThat(failure.join()).isEqualTo(state);
+  }
+
+  private void awaitRunning(int queries) {
+    TestCluster.await(
+        () ->
+            administrator.sees(
+                "SELECT count(*) FROM system.queries WHERE user_name = 'ann' AND state = 'running'",
+                Integer.toString(queries)));
   }
 
   private static CompletableFuture<String> readEndlessly(String table, SqlClient reader)

@@ -171,4 +171,11 @@ class SmallRightsTest extends RightsFixture {
     assertThat(administrator.run("UPDATE tally SET n = raised(2) RETURNING n"))
         .containsExactly("7");
   }
+
+  @Test
+  void testLackOfARightComesBeforeAViewsLackOfRows() throws SQLException {
+    administrator.run("CREATE MATERIALIZED VIEW unfilled AS SELECT 1 AS n WITH NO DATA");
+    assertDenied(ann, "TABLE unfilled");
+    assertFails("55000", administrator, "TABLE unfilled");
+  }
 }

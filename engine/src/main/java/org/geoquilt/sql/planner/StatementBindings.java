@@ -376,13 +376,6 @@ final class StatementBindings implements Bindings {
   private BoundRelation stored(TableName name, BoundTable bound) {
     Table table = bound.table();
     stored.put(name, bound);
-    if (withRows && table.awaitsRows()) {
-      throw new SqlException(
-          SqlState.NOT_IN_PREREQUISITE_STATE,
-          "materialized view \"" + table.name() + "\" has not been populated",
-          "Use the REFRESH MATERIALIZED VIEW command.",
-          null);
-    }
     if (table.view().filter(view -> !view.materialised()).isPresent()) {
       views.put(name, queryOf(table));
       return BoundRelation.of(table.columns(), ColumnNames.ROW_ID, null);
@@ -409,7 +402,22 @@ final class StatementBindings implements Bindings {
 
   @Override
   public Plan permittedRows(TableName table, TableScan mention) {
-    return stored.containsKey(table) ? access.rows(stored.get(table), mention, this) : rows(table);
+    if (!stored.containsKey(table)) {
+      return rows(table);
+    }
+    Plan rows = access.rows(stored.get(table), mention, this);
+    checkIsPopulated(stored.get(table).table());
+    return rows;
+  }
+
+  private void checkIsPopulated(Table table) {
+    if (withRows && table.awaitsRows()) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"" + table.name() + "\" has not been populated",
+          "Use the REFRESH MATERIALIZED VIEW command.",
+          null);
+    }
   }
 
   @Override

@@ -61,7 +61,7 @@ public final class StatementRights {
         }
       };
 
-  private record Need(String role, Privilege privilege, long oid, int column) {
+  record Need(String role, Privilege privilege, long oid, int column) {
     boolean isToRead() {
       return privilege == Privilege.SELECT || privilege == Privilege.USAGE;
     }
@@ -75,6 +75,7 @@ public final class StatementRights {
   /** The views and functions that may hide something from it, as they were when it was planned. */
   private final Map<Long, CatalogObject> trusted = new ConcurrentHashMap<>();
 
+  private final RunningGrants running = new RunningGrants();
   private final Set<Long> auditedReads = new HashSet<>();
   private final Set<Long> recordedReads = new HashSet<>();
   private final Queue<Consumer<Authority>> conditions = new ConcurrentLinkedQueue<>();
@@ -289,7 +290,7 @@ public final class StatementRights {
 
   /**
    * Returns a check for a running query, which any thread may give a snapshot. It fails if a later
-   * commit has taken away a privilege to read. An object that has been dropped stays readable.
+   * commit has taken away what the query reads; see {@link RunningGrants}.
    */
   public Consumer<Snapshot> grantCheck() {
     Optional<Snapshot> planned = states().map(CommittedStates::latest);
@@ -297,16 +298,13 @@ public final class StatementRights {
         planned
             .filter(then -> then.version() < later.version())
             .map(then -> new CommittedStates(then, later))
-            .ifPresent(
-                since ->
-                    Maps.filterKeys(needs, Need::isToRead)
-                        .forEach(
-                            (need, object) ->
-                                authorityOf(need.role())
-                                    .checkHas(
-                                        need.privilege(),
-                                        since.withLatestRights(object),
-                                        need.column())));
+            .ifPresent(since -> running.check(needs, since, this::authorityOf));
+  }
+
+  /** Requires SELECT on a whole table, of which the statement names only these columns. */
+  void requireWhole(String holder, Table table, Supplier<List<Integer>> columns) {
+    require(holder, Privilege.SELECT, table, Grant.WHOLE);
+    running.noteColumns(new Need(holder, Privilege.SELECT, table.oid(), Grant.WHOLE), columns);
   }
 
   private boolean seesAllOf(Table table, Snapshot latest) {

@@ -266,7 +266,8 @@ final class TableAccess {
   private void checkCanRead(String reader, BoundTable bound, TableScan mention) {
     Table table = bound.table();
     if (rights.authorityOf(reader).has(Privilege.SELECT, rights.current(table))) {
-      rights.require(reader, Privilege.SELECT, table, Grant.WHOLE);
+      Supplier<ColumnUses> ofQuery = uses;
+      rights.requireWhole(reader, table, () -> namedColumns(ofQuery.get(), bound, mention));
     } else {
       rights.require(reader, Privilege.SELECT, table, Authority.ANY_COLUMN);
       namedColumns(bound, mention)
@@ -276,7 +277,11 @@ final class TableAccess {
 
   /** Returns the ids of the columns that the query names. A ctid counts as the whole table. */
   private List<Integer> namedColumns(BoundTable bound, TableScan mention) {
-    return uses.get().of(mention).stream()
+    return namedColumns(uses.get(), bound, mention);
+  }
+
+  private static List<Integer> namedColumns(ColumnUses uses, BoundTable bound, TableScan mention) {
+    return uses.of(mention).stream()
         .filter(at -> !mention.getRowType().getFieldNames().get(at).equals(ColumnNames.ROW_ID))
         .mapToObj(
             at ->
