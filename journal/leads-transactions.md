@@ -24,6 +24,11 @@ These were seen once in release 0.3 or after it, or only read.
 | One upsert of a dense feed was silent for 180 s | Unexplained. Reading found no lost wake-up: the keeper tries its queue at every tick, a waiter asks ten times a second, and the waits of `EpochQueue` and `SharedKeyProbes` are timed |
 | A volatile function in `RETURNING` read old rows after a wait | [Mended](bugs/nested-exists-differs-after-a-wait.md) |
 | A read-only block moved a lasting sequence through a temporary table | [Mended](bugs/read-only-block-moves-a-sequence.md) |
+| A waiting `MERGE` inserts nothing if one of several matches goes away | [Mended](bugs/merge-misses-a-lost-match.md) |
+| Two writers of a key of two serial columns skip its check | [Mended](bugs/two-serial-columns-repeat-a-key.md) |
+| Under `REPEATABLE READ`, an `INSERT` that has waited for a rename answers by the old names | Its commit fails with 40001, and nothing is stored |
+| Under `REPEATABLE READ`, a shared probe of a later snapshot lets a block see a key twice | Unchanged. By reading, the other row has then been deleted since the snapshot, so no key is stored twice. PostgreSQL accepts such an `INSERT` too |
+| An `INSERT` waits for a key that a waiting `UPDATE` would write | Unchanged. It is the price of [a fair queue](lock-queues.md) |
 
 ## The other differences in the isolation specs
 

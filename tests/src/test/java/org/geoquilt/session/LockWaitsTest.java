@@ -691,6 +691,31 @@ class LockWaitsTest {
   }
 
   @Test
+  void testKeyOfTwoSerialColumnsIsCheckedIfOneIsGiven() throws Exception {
+    ann.run("CREATE TABLE large (id serial, n serial, PRIMARY KEY (id, n))");
+    ann.run("BEGIN; INSERT INTO large (id) VALUES (1)");
+    Future<?> waiting = startWaiting(bob, "INSERT INTO large (n) VALUES (1)", 1);
+    ann.run("COMMIT");
+    assertThat(stateOf(waiting)).isEqualTo("23505");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM plain WHERE id = 1, 2|12 7|7",
+    "UPDATE plain SET id = 5 WHERE id = 1, 2|12 5|1 7|7",
+    "DELETE FROM plain, 7|7 7|7",
+    "UPDATE plain SET n = 0, 1|10 2|10"
+  })
+  void testMergeInsertsItsRowForEachMatchThatItLoses(String first, String rows) throws Exception {
+    String merge =
+        """
+        MERGE INTO plain p USING (VALUES (3)) s (id) ON p.id < s.id
+        WHEN MATCHED THEN UPDATE SET n = n + 10 WHEN NOT MATCHED THEN INSERT VALUES (7, 7)
+        """;
+    testWritersAndDefinitionsWaitForEachOther(first, merge, "ok", rows);
+  }
+
+  @Test
   void testCopyLocksItsKeys() throws Exception {
     ann.run("BEGIN");
     ann.copy("t", "3,3\n");

@@ -10,12 +10,19 @@ import org.geoquilt.data.type.Column;
 final class DuplicateKeys {
   private DuplicateKeys() {}
 
-  /** Whether a key has no column at a position for which the test says that its numbers are new. */
+  /**
+   * Whether a key has no column at a position for which the test says that its numbers are new. A
+   * further serial column must have new ones too: two writers could otherwise each give the number
+   * that the other draws, and neither would look.
+   */
   static boolean arePossible(Table table, IntPredicate isFresh) {
     return table.rules(TableRule.Key.class).stream()
+        .map(key -> Column.positions(table.columns(), key.columns()))
         .anyMatch(
             key ->
-                Column.positions(table.columns(), key.columns()).stream().noneMatch(isFresh::test));
+                key.stream().noneMatch(isFresh::test)
+                    || key.stream()
+                        .anyMatch(at -> table.columns().get(at).serial() && !isFresh.test(at)));
   }
 
   /** Whether an UPDATE of these columns may change any key. */

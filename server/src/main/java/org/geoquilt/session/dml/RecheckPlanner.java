@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.plan.Aggregate;
@@ -22,6 +23,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
 import org.geoquilt.sql.translator.RecheckMarks;
 
@@ -118,7 +120,9 @@ final class RecheckPlanner {
     return versions.earlier(rows);
   }
 
-  /** A row of the source is still matched by a row that is no candidate, or that has kept it. */
+  /**
+   * A row of the source is unmatched if it was so before, and once for each match that it loses.
+   */
   @SuppressWarnings("ReferenceEquality")
   private Plan unmatched(Plan plan, Plan stored, Narrowed latest, int id) {
     if (!(plan instanceof Join join && matches(join) == stored)) {
@@ -126,15 +130,30 @@ final class RecheckPlanner {
           ? versions.earlier(plan)
           : plan.mapInputs(input -> unmatched(input, stored, latest, id));
     }
-    Plan others = versions.withoutCandidates(versions.earlier(stored), id);
-    List<Integer> origins =
-        PlanBuilder.concat(Collections.nCopies(PlanBuilder.width(join), PARTNER), latest.origins());
-    List<Expr> former = formerTerms(join.condition(), origins, origins.size(), at -> at);
-    return new Join(
-        JoinKind.ANTI,
-        new Join(JoinKind.ANTI, versions.earlier(join.left()), others, join.condition()),
-        versions.withFormerVersions(latest.plan(), id, target),
-        Expr.and(PlanBuilder.concat(join.condition().conjuncts(), former)));
+    Plan source = versions.earlier(join.left());
+    Plan before = versions.earlier(stored);
+    Plan pairs =
+        new Join(JoinKind.INNER, source, versions.onlyCandidates(before, id), join.condition());
+    Plan versionsNow = versions.withFormerVersions(latest.plan(), id, target);
+    int width = PlanBuilder.width(source);
+    Expr sameRow =
+        Expressions.call(
+            "=",
+            PlanBuilder.columns(pairs).get(width + id),
+            PlanBuilder.columns(versionsNow.types(), PlanBuilder.width(pairs))
+                .get(PlanBuilder.width(versionsNow) - 2));
+    Expr stillMatches =
+        join.condition().renumber(at -> at < width ? at : at + PlanBuilder.width(before));
+    Plan lost =
+        new Join(
+            JoinKind.ANTI,
+            pairs,
+            versionsNow,
+            Expr.and(PlanBuilder.concat(stillMatches.conjuncts(), List.of(sameRow))));
+    return new Union(
+        List.of(
+            new Join(JoinKind.ANTI, source, before, join.condition()),
+            new Project(lost, PlanBuilder.columns(source))));
   }
 
   /**

@@ -35,8 +35,12 @@ record RowVersions(
     return equiJoin(JoinKind.SEMI, rows, id, formerAndLatestIds(), 1);
   }
 
-  /** Keeps a plan over the earlier rows to those that are no candidates. */
-  Plan withoutCandidates(Plan rows, int id) {
+  /** Keeps a plan over the earlier rows to the candidates. */
+  Plan onlyCandidates(Plan rows, int id) {
+    return equiJoin(JoinKind.SEMI, rows, id, ids(List.of(candidates.found())), 0);
+  }
+
+  private Plan withoutCandidates(Plan rows, int id) {
     return equiJoin(JoinKind.ANTI, rows, id, ids(List.of(candidates.found())), 0);
   }
 
