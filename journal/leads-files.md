@@ -7,6 +7,7 @@
 | NaN in both coordinates; a list into an array; names of code pages; a wrong `.cpg`; rejected rows joined by tabs | [Mended](bugs/small-refusals-of-load.md). |
 | An S3 profile's region and endpoint | [Mended](bugs/s3-profile-is-half-read.md). |
 | H3 across the antimeridian, and `h3_uncompact_cells` | [Mended](bugs/h3-refuses-small-calls.md). |
+| The PROJ string that R writes for WGS 84, in a column `crs` | It had been mended already. `DeclaredPlacesTest` now has it. |
 | A Parquet string `123` becomes a number in `jsonb` | No bug. `COPY` does the same, and our own export writes JSON as strings. |
 | The GeoJSON string `1-2-2020` becomes a date | No bug. GeoJSON has no type for dates, another row proves the order, and `--text` keeps the string. |
 | An integer of 23 digits makes a text column | No bug. It keeps every digit, and is mostly an identifier. |

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Namespace;
@@ -165,7 +166,11 @@ public final class Console implements AutoCloseable {
                       MapLayer.of(
                           table, pin.snapshot(), access.authority(), session.reprojection()))
               .toList();
-      return new Overview(tables, ExampleQuery.over(tables));
+      List<ExampleQuery> examples = new ArrayList<>(ExampleQuery.over(tables));
+      if (access.holds(Role.READER)) {
+        examples.add(ExampleQuery.WORKERS);
+      }
+      return new Overview(tables, examples);
     }
   }
 

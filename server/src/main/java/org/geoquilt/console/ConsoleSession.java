@@ -85,6 +85,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
       throw SqlException.unsupported("downloading anything but a single query and its settings");
     }
     commands.subList(0, commands.size() - 1).forEach(this::execute);
+    // A view or a function may move a sequence too.
+    execute(Command.parse("SET transaction_read_only = on").getFirst());
     return (StatementResult.Rows) execute(commands.getLast());
   }
 

@@ -19,7 +19,8 @@ record ExampleQuery(String title, String sql) {
   /** In degrees: about ten metres. */
   private static final double SMALLEST_CELL = 1e-4;
 
-  private static final ExampleQuery WORKERS =
+  /** It needs the role of a reader. */
+  static final ExampleQuery WORKERS =
       new ExampleQuery(
           "How the work is spread",
           """
@@ -46,7 +47,6 @@ record ExampleQuery(String title, String sql) {
       }
       examples.add(sample(drawn.getLast()));
     }
-    examples.add(WORKERS);
     return examples;
   }
 

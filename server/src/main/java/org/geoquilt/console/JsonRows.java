@@ -89,7 +89,11 @@ final class JsonRows {
     }
     try {
       Geometry lonLat = reprojection.transform(geometry, Geometries.WGS_84);
-      return isOnEarth(Box.of(lonLat), geometry.getSRID()) ? shapes.asGeoJson(lonLat) : null;
+      Box box = Box.of(lonLat);
+      if (box.maxX() - box.minX() > 180 && !Reprojection.isLonLat(geometry.getSRID())) {
+        lonLat = reprojection.traced(geometry, EARTH);
+      }
+      return lonLat != null && isOnEarth(box, geometry.getSRID()) ? shapes.asGeoJson(lonLat) : null;
     } catch (SqlException _) {
       // The row is still right, and the page says how many rows are not on the map.
       return null;

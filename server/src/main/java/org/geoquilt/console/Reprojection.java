@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.MapTracer;
 import org.geoquilt.crs.WindowPreimage;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
@@ -44,11 +45,19 @@ final class Reprojection {
 
   /** Returns a box around the places of an extent that may lie in a window of degrees. */
   Box preimage(Box window, Box extent, int srid) {
-    Object system =
-        isBuiltIn(srid)
-            ? (Object) (srid == 0 ? Geometries.WGS_84 : srid)
-            : AddedDefinitions.definitionAmong(added.get().pairs(), srid);
-    return WindowPreimage.within(extent, system, window);
+    return WindowPreimage.within(extent, definition(srid), window);
+  }
+
+  /** Returns a shape in degrees, with edges that cross the date line the short way; or null. */
+  Geometry traced(Geometry shape, Box window) {
+    return new MapTracer(definition(shape.getSRID()), window).trace(shape);
+  }
+
+  private Object definition(int srid) {
+    if (isBuiltIn(srid)) {
+      return srid == 0 ? Geometries.WGS_84 : srid;
+    }
+    return AddedDefinitions.definitionAmong(added.get().pairs(), srid);
   }
 
   /** Returns roughly where a box lies, for the map's first view. It fails for an unknown system. */

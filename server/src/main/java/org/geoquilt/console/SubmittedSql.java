@@ -2,8 +2,10 @@ package org.geoquilt.console;
 
 import java.util.List;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.access.RequiredRoles;
+import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.statement.Statement;
 
 /** The statements of one request, and what can be told of them before they run. */
@@ -13,10 +15,15 @@ record SubmittedSql(List<Command> commands) {
         || RequiredRoles.neededFor(statement, "").orElse(Role.READER) != Role.READER;
   }
 
+  private static boolean movesSequence(Token token) {
+    return token.names(SequenceCalls.NEXTVAL) || token.names(SequenceCalls.SETVAL);
+  }
+
   /** Whether it is one query after any number of SETs, so that running it again changes nothing. */
   boolean isDownloadable() {
     return !commands.isEmpty()
-        && commands.getLast().statement() instanceof Statement.Query
+        && commands.getLast().statement() instanceof Statement.Query query
+        && query.tokens().stream().noneMatch(SubmittedSql::movesSequence)
         && commands.stream()
             .limit(commands.size() - 1L)
             .allMatch(command -> command.statement() instanceof Statement.Set);

@@ -573,4 +573,10 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(columns, new InputOptions(null, "dropoff", null, null), shapes, file))
         .containsExactly("POINT(1 2)|POINT(1 2)");
   }
+
+  @Test
+  void testColumnMayHoldTheProjStringOfR() throws Exception {
+    String text = "x,y,crs\n139.7,35.6,+proj=longlat +ellps=WGS84 +datum=WGS84 +no_defs\n";
+    assertThat(loaded(null, text, PLACE)).containsExactly(UNSHIFTED);
+  }
 }

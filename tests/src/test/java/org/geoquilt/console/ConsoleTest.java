@@ -588,4 +588,37 @@ class ConsoleTest {
         .contains("Look at nests")
         .doesNotContain("Count nests on a grid");
   }
+
+  @Test
+  void testDownloadDoesNotRepeatAChangeOfASequence() {
+    run("CREATE SEQUENCE tickets; CREATE VIEW next_ticket AS SELECT nextval('tickets')");
+    try {
+      String sql = "SELECT setval('tickets', 7)";
+      assertThat(run(sql).getLast().get("downloadable").asBoolean()).isFalse();
+      assertThat(call("download?format=csv&" + id(), "TABLE next_ticket").statusCode())
+          .isEqualTo(400);
+      assertThat(rows(run("TABLE next_ticket"))).hasToString("[[\"8\"]]");
+    } finally {
+      run("DROP VIEW next_ticket; DROP SEQUENCE tickets");
+    }
+  }
+
+  @Test
+  void testExampleIsOfferedOnlyToThoseWhoMayRunIt() {
+    run("CREATE USER otto PASSWORD 'o'");
+    assertThat(
+            json(new String(call(basic("otto", "o"), "tables", null).body(), UTF_8))
+                .get("examples"))
+        .isEmpty();
+  }
+
+  @Test
+  void testProjectedResultCrossesTheDateLineTheShortWay() {
+    JsonNode shape =
+        rows(run("SELECT ST_Transform('SRID=4326;LINESTRING(179.9 0, 180.1 0)'::geometry, 3832)"))
+            .getFirst()
+            .findPath("coordinates");
+    assertThat(shape).hasSize(2);
+    assertThat(shape.at("/0/1/0").asDouble() - shape.at("/0/0/0").asDouble()).isBetween(0.1, 0.3);
+  }
 }

@@ -102,4 +102,4 @@ cluster.watch(inspect);
 await listTables();
 const places = listed?.tables.flatMap(({ place }) => place ?? []) ?? [];
 show(extentOf(places.flatMap(({ extent }) => [extent.slice(0, 2), extent.slice(2)])));
-if (listed && editor.text() === "") openExample("0");
+if (listed?.examples.length > 0 && editor.text() === "") openExample("0");
