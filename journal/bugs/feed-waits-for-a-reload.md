@@ -13,4 +13,4 @@ A `TRUNCATE` takes both where an append would fail its block:
 
 **Tests.** `LockWaitsTest.testInsertOutsideABlockPassesAReload` failed with 55P03 without the fix. `ReloadsTest`, `IsolationLevelsTest` and `TransactionsTest` again append beside a plain `TRUNCATE` under the real locks.
 
-**Cost.** A block that truncates, and later updates the table, again [gets 40001](reload-takes-a-concurrent-load.md) if a row came in between. An `INSERT` of a key that the open `TRUNCATE` has removed gets 23505, as in 0.3.
+**Cost.** A block that truncates, again [gets 40001](reload-takes-a-concurrent-load.md) if it changes a row that came in between. At first it did [for its own rows too](feed-fails-a-reload-that-updates-its-own-rows.md). An `INSERT` of a key that the open `TRUNCATE` has removed gets 23505, as in 0.3.

@@ -33,6 +33,9 @@ class LockWaitsTest {
       "MERGE INTO t USING plain p ON p.id = t.id AND EXISTS (SELECT FROM plain q WHERE q.id <= p.id)"
           + " WHEN MATCHED THEN UPDATE SET n = 10 * t.n + p.n"
           + " WHEN NOT MATCHED THEN INSERT VALUES (p.id, -p.n)";
+  private static final String MERGE_WITH_IN =
+      "MERGE INTO t USING (VALUES (1)) s (id) ON t.id = s.id AND t.n IN (SELECT n FROM plain)"
+          + " WHEN MATCHED THEN UPDATE SET n = 0 WHEN NOT MATCHED THEN INSERT VALUES (7, 7)";
 
   private SqlClient ann;
   private SqlClient bob;
@@ -324,6 +327,10 @@ class LockWaitsTest {
         "UPDATE t SET n = n; DELETE FROM plain # " + NESTED_EXISTS + " # ok # ''",
         "UPDATE t SET n = 5; DELETE FROM plain # " + NESTED_MERGE + " # ok # 1|51 2|52",
         "UPDATE t SET id = 3 WHERE id = 1 # " + NESTED_MERGE + " # 40001 # 2|2 3|1",
+        "UPDATE t SET n = 2 # " + MERGE_WITH_IN + " # 40001 # 1|2 2|2",
+        "UPDATE t SET n = n # " + MERGE_WITH_IN + " # ok # 1|0 2|2",
+        "DELETE FROM t # " + MERGE_WITH_IN + " # ok # 7|7",
+        "UPDATE t SET n = 9 # " + MERGE_WITH_IN + " # ok # 1|9 2|9 7|7",
         "DELETE FROM t WHERE id = 1 # " + NESTED_MERGE + " # 40001 # 2|2"
       })
   void testWaiterFailsRatherThanGuessItsPartners(

@@ -60,6 +60,9 @@ class ReloadsTest {
           TRUNCATE wells | UPDATE wells SET depth = -depth
           TRUNCATE wells | CREATE TABLE old AS TABLE wells; UPDATE wells SET depth = -depth
           TRUNCATE wells | DELETE FROM wells WHERE depth > 5
+          TRUNCATE wells | SET LOCAL geoquilt.small_write_rows = 0; DELETE FROM wells WHERE depth > 5
+          TRUNCATE wells | DELETE FROM wells WHERE depth > 5; ALTER TABLE wells ADD id serial
+          TRUNCATE wells | INSERT INTO wells VALUES (3), (4); UPDATE wells SET depth = 8 WHERE depth = 7
           TRUNCATE wells | TRUNCATE wells
           TRUNCATE wells | DROP TABLE wells
           TRUNCATE wells | ALTER TABLE wells ALTER depth TYPE bigint USING -depth
@@ -87,6 +90,29 @@ class ReloadsTest {
     ann.run("INSERT INTO wells VALUES (4); COMMIT");
 
     assertThat(bob.run(DEPTHS)).containsExactly("3", "4", "7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO wells VALUES (3), (7) ON CONFLICT DO NOTHING | 2 3 7
+          INSERT INTO wells VALUES (2) ON CONFLICT (depth) DO UPDATE SET depth = 3 | 3 7
+          UPDATE wells SET depth = 3 WHERE depth = 2; UPDATE wells SET depth = 4 WHERE depth = 3 | 4 7
+          SET LOCAL geoquilt.small_write_rows = 0; UPDATE wells SET depth = 3 WHERE depth < 7 | 3 7
+          DELETE FROM wells WHERE depth < 7 | 7
+          MERGE INTO wells USING (VALUES (2), (3)) s (n) ON depth = n WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (n) | 3 7
+          SAVEPOINT s; DELETE FROM wells; ROLLBACK TO s; DELETE FROM wells WHERE depth = 2 | 7
+          """)
+  void testReloadChangesItsOwnRowsBesideTheLoad(String change, String depths) throws SQLException {
+    ann.run("BEGIN; TRUNCATE wells; INSERT INTO wells VALUES (2)");
+    bob.run("INSERT INTO wells VALUES (7)");
+    ann.run(change);
+    bob.run("INSERT INTO wells VALUES (9)");
+    ann.run("COMMIT");
+
+    assertThat(String.join(" ", bob.run(DEPTHS))).isEqualTo(depths + " 9");
   }
 
   @Test

@@ -53,6 +53,10 @@ public final class RecheckMarks {
     return join.kind() == JoinKind.SEMI && joinedSubqueries.contains(join.right());
   }
 
+  public boolean joinsSubquery() {
+    return !joinedSubqueries.isEmpty();
+  }
+
   /** Whether the scan belongs to a volatile function that is called again, on a new snapshot. */
   public boolean readsLatestRows(Scan scan) {
     return latestScans.contains(scan);

@@ -3,6 +3,10 @@ package org.geoquilt.cluster.lock;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -46,6 +50,10 @@ final class LockTable {
   private static final class Owner {
     final BooleanSupplier isGatewayAlive;
     final NavigableMap<Integer, Taken> held = new TreeMap<>();
+
+    /** The numbers of the claims that it has given up. A declaration may arrive after that. */
+    final RangeSet<Integer> released = TreeRangeSet.create();
+
     int silentTicks;
 
     /** Its request while that is queued, and otherwise null. */
@@ -145,7 +153,7 @@ final class LockTable {
   synchronized void declare(HeldLocks locks, BooleanSupplier isGatewayAlive) {
     Owner owner = ownerOf(locks.transaction(), isGatewayAlive);
     if (owner != null) {
-      new TreeMap<>(locks.claims())
+      new TreeMap<>(Maps.filterKeys(locks.claims(), number -> !owner.released.contains(number)))
           .forEach((number, claim) -> take(owner, number, claim, LongStream.of(claim.items())));
       queue.forEach(waiter -> waiter.isKnownToBeInNoCycle = false);
       grantToQueue();
@@ -212,6 +220,7 @@ final class LockTable {
     if (release.from() <= owner.lastRequest && owner.lastRequest < release.to()) {
       withdraw(owner, new LockOutcome.Forgotten());
     }
+    owner.released.add(Range.closedOpen(release.from(), release.to()));
     Collection<Taken> released = owner.held.subMap(release.from(), release.to()).values();
     if (release.version() != LockRelease.UNCHANGED) {
       released.stream()

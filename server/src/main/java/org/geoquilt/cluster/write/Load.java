@@ -317,6 +317,16 @@ public final class Load implements AutoCloseable {
     }
   }
 
+  public boolean hasTruncated(long table) {
+    return writes.edit(table).kind() == TableEdit.Kind.TRUNCATE;
+  }
+
+  /** Whether it has itself added every row that it deletes from the table. */
+  public boolean deletesOnlyOwnRows(long table, LoadQueries queries) {
+    Snapshot own = snapshot();
+    return RowConflicts.deletesOnlyOwnRows(own.table(table).orElseThrow(), own, queries);
+  }
+
   /** Returns how many of the rows with these distinct ids the load's snapshot has. */
   public int countSeen(long table, long[] ids, LoadQueries queries) {
     Snapshot own = snapshot();

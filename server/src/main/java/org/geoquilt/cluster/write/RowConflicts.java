@@ -76,6 +76,14 @@ final class RowConflicts {
     }
   }
 
+  /** Whether the pending tombstones of a table in this snapshot name only its pending rows. */
+  static boolean deletesOnlyOwnRows(Table table, Snapshot own, LoadQueries queries) {
+    Table pending = table.only(table.pending());
+    return table.pending().stream().noneMatch(Part::tombstones)
+        || (pending.rows() >= 0
+            && count(pending, own.withTable(pending), queries) == pending.rows());
+  }
+
   private static long count(Table table, Snapshot snapshot, LoadQueries queries) {
     Plan rows = new Scan(table.id(), table.name(), List.of(), List.of(), Expr.TRUE);
     Plan count = new Aggregate(rows, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));

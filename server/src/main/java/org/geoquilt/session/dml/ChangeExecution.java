@@ -25,6 +25,7 @@ import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.VolatileReads;
 import org.geoquilt.sql.statement.Statement;
+import org.geoquilt.sql.translator.RecheckMarks;
 
 /**
  * Runs one INSERT, UPDATE, DELETE or MERGE. It joins its transaction's load before it looks at
@@ -100,6 +101,9 @@ public final class ChangeExecution {
             : Optional.of(context.transaction().contents());
     long count = write(change, returning);
     if (count > 0 && !isOutdated) {
+      if (!(change instanceof Statement.Insert)) {
+        context.transaction().guards().checkChangedRows(table, change instanceof Statement.Delete);
+      }
       new VolatileReadCheck(context, table, before, checkpoint)
           .run(statement, Math.max(count, proposed));
     }
@@ -127,8 +131,13 @@ public final class ChangeExecution {
    */
   private record Actions(List<PlannedChange> writes, Optional<Plan> required) {
     Actions narrowedBy(RowRecheck recheck) {
+      boolean joinsSubquery =
+          writes.stream()
+              .flatMap(write -> write.marks().stream())
+              .anyMatch(RecheckMarks::joinsSubquery);
       return new Actions(
-          writes.stream().map(recheck::narrow).toList(), required.map(recheck::narrowIds));
+          writes.stream().map(write -> recheck.narrow(write, joinsSubquery)).toList(),
+          required.map(recheck::narrowIds));
     }
 
     Stream<Plan> plans() {
@@ -203,7 +212,6 @@ public final class ChangeExecution {
   }
 
   private Supplier<Long> prepareUpsert(Statement.Upsert upsert, Optional<Returning> returning) {
-    context.transaction().guards().checkCanUpdate(table);
     UpsertExecution execution =
         new UpsertExecution(
             context,
@@ -224,7 +232,6 @@ public final class ChangeExecution {
     if (!(change instanceof Statement.Merge merge)) {
       return new Actions(List.of(plan(change)), Optional.empty());
     }
-    context.transaction().guards().checkCanUpdate(table);
     PlannedQuery _ = context.plan(merge);
     List<PlannedChange> writes = merge.actions().stream().map(this::plan).toList();
     if (merge.actions().stream().allMatch(Statement.Insert.class::isInstance)) {

@@ -15,10 +15,8 @@ record PlannedChange(Statement.Change statement, RowChanges changes, Optional<Re
     RowChanges.Kind kind = RowChanges.Kind.INSERT;
     if (change instanceof Statement.Update) {
       kind = RowChanges.Kind.UPDATE;
-      context.transaction().guards().checkCanUpdate(table);
     } else if (change instanceof Statement.Delete) {
       kind = RowChanges.Kind.DELETE;
-      context.transaction().guards().noteDeletionFrom(table);
     }
     PlannedQuery query = context.plan(change);
     RowChanges changes =

@@ -94,16 +94,30 @@ final class RecheckPlanner {
    * Rewrites the INSERT of a MERGE, whose topmost anti-join drops the source's rows that have a
    * match. If that join does not show the target's ids, the earlier matches stand, unless a
    * candidate has changed in what the plan reads of it.
+   *
+   * @param joinsSubquery whether ON may have a subquery, whose partners this plan does not keep
    */
-  Plan planUnmatched(Plan rows) {
+  Plan planUnmatched(Plan rows, boolean joinsSubquery) {
     int id = versions.table().columns().size();
-    return Stream.iterate(rows, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
-        .filter(step -> step instanceof Join join && join.kind() == JoinKind.ANTI)
-        .map(join -> matches((Join) join))
-        .findFirst()
-        .filter(stored -> id < PlanBuilder.width(stored))
-        .flatMap(stored -> narrow(stored, id).map(latest -> unmatched(rows, stored, latest, id)))
-        .orElseGet(() -> withEarlierMatches(rows));
+    Optional<Plan> stored =
+        Stream.iterate(rows, step -> !step.inputs().isEmpty(), step -> step.inputs().getFirst())
+            .filter(step -> step instanceof Join join && join.kind() == JoinKind.ANTI)
+            .map(join -> matches((Join) join))
+            .findFirst()
+            .filter(matches -> id < PlanBuilder.width(matches));
+    Optional<Narrowed> latest = stored.flatMap(matches -> narrow(matches, id));
+    if (latest.isEmpty()) {
+      doubts.accept(versions.goneOrChangedIn(columnsRead(rows)));
+      return versions.earlier(rows);
+    }
+    if (joinsSubquery && hasJoin(stored.get())) {
+      doubts.accept(versions.changedIn(columnsRead(rows), latest.get().plan(), id));
+    }
+    return unmatched(rows, stored.get(), latest.get(), id);
+  }
+
+  private static boolean hasJoin(Plan plan) {
+    return plan instanceof Join || plan.inputs().stream().anyMatch(RecheckPlanner::hasJoin);
   }
 
   /** If ON does not read the source, the join looks only for the first match. */
@@ -111,13 +125,11 @@ final class RecheckPlanner {
     return join.right() instanceof Limit first ? first.input() : join.right();
   }
 
-  private Plan withEarlierMatches(Plan rows) {
-    doubts.accept(
-        versions.goneOrChangedIn(
-            Scan.allIn(ColumnPruning.apply(rows))
-                .filter(scan -> scan.table() == versions.table().id())
-                .flatMap(scan -> scan.columns().stream())));
-    return versions.earlier(rows);
+  /** Returns the columns of the target's table on which a plan's rows may depend. */
+  private Stream<Integer> columnsRead(Plan rows) {
+    return Scan.allIn(ColumnPruning.apply(rows))
+        .filter(scan -> scan.table() == versions.table().id())
+        .flatMap(scan -> scan.columns().stream());
   }
 
   /**
@@ -238,7 +250,7 @@ final class RecheckPlanner {
     Join joined = new Join(join.kind(), left.plan(), right, join.condition());
     if (!hasPartners) {
       if (isPulledUp) {
-        doubts.accept(versions.changedIn(columnsRead(join.condition(), left), joined, id));
+        doubts.accept(versions.changedIn(columnsCompared(join.condition(), left), joined, id));
       }
       return left.extendedTo(joined, COMPUTED);
     }
@@ -248,7 +260,7 @@ final class RecheckPlanner {
   }
 
   /** Returns the columns of the target on which a join's condition may depend. */
-  private Stream<Integer> columnsRead(Expr condition, Narrowed left) {
+  private Stream<Integer> columnsCompared(Expr condition, Narrowed left) {
     List<Integer> origins =
         condition.inputs().get(0, left.origins().size()).stream()
             .mapToObj(left.origins()::get)

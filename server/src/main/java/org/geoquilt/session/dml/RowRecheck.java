@@ -34,13 +34,17 @@ record RowRecheck(
         : Optional.empty();
   }
 
-  /** Returns one action of the statement as it must run again. */
-  PlannedChange narrow(PlannedChange action) {
+  /**
+   * Returns one action of the statement as it must run again.
+   *
+   * @param joinsSubquery whether any action keeps a row to its partners in a subquery
+   */
+  PlannedChange narrow(PlannedChange action, boolean joinsSubquery) {
     RowChanges changes = action.changes();
     RecheckPlanner planner =
         planner(action.marks(), !isMerge() && !Determinism.isDeterministic(changes.selection()));
     if (!changes.removes()) {
-      return action.withPlan(planner.planUnmatched(changes.plan()));
+      return action.withPlan(planner.planUnmatched(changes.plan(), joinsSubquery));
     }
     Plan rows = planner.plan(changes.plan(), changes.oldId());
     return action.withPlan(

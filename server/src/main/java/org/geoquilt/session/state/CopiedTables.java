@@ -75,10 +75,13 @@ final class CopiedTables {
 
   /** Leaves that check to the commit, before which the deletion may be rolled back. */
   void noteDeletion(Table committed) {
+    deletedFrom.putIfAbsent(committed.id(), exclusive.get(committed.id()));
+  }
+
+  /** Whether others have written to the table since the transaction altered or truncated it. */
+  boolean hasLaterRows(Table committed) {
     Table earlier = exclusive.get(committed.id());
-    if (earlier != null && !committed.hasRowsOf(earlier)) {
-      deletedFrom.putIfAbsent(committed.id(), earlier);
-    }
+    return earlier != null && !committed.hasRowsOf(earlier);
   }
 
   /**

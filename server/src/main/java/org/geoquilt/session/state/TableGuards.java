@@ -39,8 +39,23 @@ public final class TableGuards {
     snapshots.current().table(table).ifPresent(copied::noteAltered);
   }
 
-  public void noteDeletionFrom(Table table) {
-    snapshots.current().table(table.id()).ifPresent(copied::noteDeletion);
+  /**
+   * Ends a statement that has updated or deleted rows. If those may have come after the transaction
+   * altered or truncated the table, an update fails with 40001, and after a deletion the commit
+   * does. A reload may change its own rows, though a feed has passed it.
+   */
+  public void checkChangedRows(Table table, boolean onlyDeletes) {
+    Optional<Table> committed = snapshots.current().table(table.id()).filter(copied::hasLaterRows);
+    if (committed.isEmpty()
+        || (load().hasTruncated(table.id())
+            && load().deletesOnlyOwnRows(table.id(), transaction.loadQueries()))) {
+      return;
+    }
+    if (onlyDeletes) {
+      copied.noteDeletion(committed.get());
+    } else {
+      checkCanUpdate(table);
+    }
   }
 
   /** Fails with 40001 if the table has rows that PostgreSQL's lock would have kept out of it. */

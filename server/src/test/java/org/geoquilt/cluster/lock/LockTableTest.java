@@ -238,6 +238,23 @@ class LockTableTest {
     assertThat(acquire(EVE, 0, 8)).isEqualTo(UNCERTAIN);
   }
 
+  /** Each gateway has doubted its grant and asked again, while its declaration was on its way. */
+  @Test
+  void testLateDeclarationOfReplacedClaimsCausesNoDeadlock() {
+    LockClaim shared = LockClaim.ofAppends(TABLE, false);
+    LockClaim alone = LockClaim.ofAppends(TABLE, true);
+    assertThat(send(new LockRequest(EVE, 0, 0, List.of(alone), VERSION))).isEqualTo(GRANTED);
+    assertThat(send(new LockRequest(ANN, 0, 1, List.of(alone), VERSION))).isEqualTo(WAITING);
+    LockRequest insertion = new LockRequest(BOB, 0, 1, List.of(shared), VERSION);
+    assertThat(send(insertion)).isEqualTo(WAITING);
+    table.declare(new HeldLocks(ANN, Map.of(0, alone)), () -> true);
+    table.declare(new HeldLocks(BOB, Map.of(0, shared)), () -> true);
+    assertThat(send(insertion)).isEqualTo(WAITING);
+    end(EVE, 0);
+    end(ANN, 0);
+    assertThat(send(insertion)).isEqualTo(GRANTED);
+  }
+
   @Test
   void testLateRequestOfEndedTransactionTakesNoLock() {
     end(ANN, 0);
