@@ -1,5 +1,6 @@
 package org.geoquilt.catalog;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -163,40 +164,53 @@ public final class PastSnapshot {
   }
 
   /**
-   * The same with the {@linkplain #withRightsOfBothDays rights of both days}, and without the
-   * tables whose rows are gone.
+   * The same without the tables whose rows are gone, and with rights that show nobody a row which
+   * was hidden then, and that undo no REVOKE. Any change of roles or policies may alter what
+   * another table's grant or policy shows. So after one, no table keeps either, and each has the
+   * switches of both days.
+   *
+   * @param hasSameRoles whether no role or membership has come or gone since
    */
-  public Snapshot definitionsForDump() {
+  public Snapshot definitionsForDump(boolean hasSameRoles) {
     Namespace namespace = definitions.namespace();
     for (Table table : tablesWithoutRows()) {
       namespace = withoutReaders(table, namespace);
     }
+    boolean keepsRights =
+        hasSameRoles
+            && version >= present.rightsSince()
+            && objects.values().stream().allMatch(this::isGuardedAsThen);
     return definitions
         .withVersion(version)
         .withNamespace(
             namespace.replace(
-                List.of(), namespace.tables().stream().map(this::withRightsOfBothDays).toList()));
+                List.of(),
+                namespace.tables().stream().map(table -> forDump(table, keepsRights)).toList()));
   }
 
-  /**
-   * Keeps only the grants that held then and still do, so that a restore shows nobody a row that
-   * was hidden then, and undoes no REVOKE. If the owner, the policies or the switches have changed,
-   * there is no saying what such a grant should show, so none is kept, and no policy.
-   */
-  private CatalogObject withRightsOfBothDays(Table table) {
-    CatalogObject then = objects.getOrDefault(table.oid(), table);
+  /** A table's later grants do not count, since a dump leaves them out. */
+  private boolean isGuardedAsThen(CatalogObject then) {
+    CatalogObject today = withTodaysRights(then);
+    return then.owner().equals(today.owner())
+        && then.protection().policies().equals(today.protection().policies())
+        && then.protection().options().equals(today.protection().options())
+        && (then instanceof Table
+            || then.protection().grants().containsAll(today.protection().grants()));
+  }
+
+  private CatalogObject forDump(Table table, boolean keepsRights) {
+    Protection then = objects.getOrDefault(table.oid(), table).protection();
     Protection today = table.protection();
-    boolean isAlike =
-        version >= present.rightsSince()
-            && then.owner().equals(table.owner())
-            && then.protection().policies().equals(today.policies())
-            && then.protection().options().equals(today.options());
     return table.withRights(
         table.owner(),
-        isAlike
-            ? today.withGrants(
-                today.grants().stream().filter(then.protection().grants()::contains).toList())
-            : today.withGrants(List.of()).withPolicies(List.of()));
+        new Protection(
+            today.grants().stream()
+                .filter(grant -> keepsRights && then.grants().contains(grant))
+                .toList(),
+            today.waived(),
+            keepsRights ? today.policies() : List.of(),
+            Sets.union(today.options(), then.options()),
+            today.defaults()));
   }
 
   private List<Table> tablesWithoutRows() {

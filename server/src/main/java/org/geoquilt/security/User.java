@@ -87,6 +87,11 @@ public record User(
         .toList();
   }
 
+  /** Whether it existed at that version, and has since gained no role and left no group. */
+  public boolean isUnchangedSince(long version) {
+    return datedRoles().stream().allMatch(role -> inheritance.since(role) <= version);
+  }
+
   /**
    * Returns its memberships, and reader if it is a loader, since it may have been that for longer.
    */

@@ -67,27 +67,53 @@ class RestoreBesideOthersTest extends RestoreFixture {
           REVOKE SELECT (id) ON t FROM eve                    | 42501
           DELETE FROM t; ALTER POLICY common ON t USING (true) | 42501
           ALTER TABLE t DISABLE ROW LEVEL SECURITY            | 42501
+          GRANT staff TO eve                | 42501
+          CREATE POLICY more ON list USING (true)             | 42501
+          GRANT USAGE ON SCHEMA s TO eve                      | 42501
           DROP TABLE t                                        | 42501
           """)
   void testSnapshotBringsTheRightsThatHeldBothThenAndAtTheBackup(String change, String seen)
       throws Exception {
-    sql.run("DROP ROLE IF EXISTS eve; CREATE ROLE eve");
+    sql.run("DROP ROLE IF EXISTS eve, staff; CREATE ROLE eve; CREATE ROLE staff");
     sql.run(
         """
         CREATE TABLE t (id int, rare boolean); INSERT INTO t VALUES (1, false), (2, true);
         ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY common ON t USING (NOT rare);
-        GRANT SELECT (id) ON t TO eve
+        GRANT SELECT (id) ON t TO eve; CREATE TABLE list (id int); CREATE SCHEMA s
         """);
     backUpWithSnapshot(change);
-    sql.run("DROP TABLE IF EXISTS t");
+    sql.run("DROP TABLE IF EXISTS t, list");
     restore("s");
 
+    assertThat(sql.run("SELECT relrowsecurity FROM pg_class WHERE relname = 't'"))
+        .containsExactly("t");
     try (SqlClient eve = new SqlClient(cluster.connect())) {
       eve.run("SET ROLE eve");
       String query = "SELECT id FROM t";
       assertThat(seen.equals("42501") ? List.of(eve.failure(query)) : eve.run(query))
           .containsExactly(seen);
       assertThat(eve.failure("SELECT rare FROM t")).isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void testTableWhosePolicyReadsAClosedOneIsClosedToo() throws Exception {
+    sql.run("CREATE ROLE keepers");
+    sql.run(
+        """
+        CREATE TABLE rare AS SELECT 2 AS id; ALTER TABLE rare ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY listed ON rare USING (true); CREATE POLICY kept ON rare TO keepers USING (true);
+        CREATE TABLE t AS SELECT generate_series(1, 2) AS id; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY common ON t USING (id NOT IN (SELECT id FROM rare))
+        """);
+    trip.backUp(backup);
+    sql.run("DROP TABLE t, rare");
+    sql.run("DROP ROLE keepers");
+
+    assertThat(restore(null, "rare", "t")).anyMatch(remark -> remark.contains("t would use rare"));
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("SET ROLE reader");
+      assertThat(reader.run("TABLE t")).isEmpty();
     }
   }
 

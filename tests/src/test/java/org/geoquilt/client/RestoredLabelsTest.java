@@ -194,6 +194,24 @@ class RestoredLabelsTest extends RestoreFixture {
   }
 
   @Test
+  void testProducerThatStaysAheadOfTheBackupIsNamed() throws Exception {
+    trip.backUp(backup);
+    sql.run("CREATE TABLE idle AS SELECT 1 AS n");
+    sql.run(
+        "BEGIN; CREATE TABLE fixes (n int); CALL system.restore_labels('producer:fast:4', '', '', '', '{}'); COMMIT");
+    load("producer:fast:5");
+    sql.run("DROP TABLE fixes");
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add).run();
+    } finally {
+      sql.run("CALL system.forget_producer('fast')");
+    }
+
+    assertThat(remarks).last().asString().contains("stay committed", "producer:fast:4");
+  }
+
+  @Test
   void testRestoreThatFailsTakesNothingBack() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");
     load("spared");

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.client.TextResults;
@@ -44,11 +44,31 @@ record LaterLoads(Connection connection, Manifest backup) {
     positions.stream().filter(each -> !versions.containsKey(each)).forEach(later::add);
     later.removeAll(Set.copyOf(Lists.transform(backup.labels(), SavedLabel::label)));
 
+    Map<String, Long> saved = savedNumbers();
     long lastStaying = forgetLostLoads();
     // A position that is not listed goes back only if no load stays.
     Predicate<String> stays = label -> versions.getOrDefault(label, 1L) <= lastStaying;
-    Map<String, String> behind = behind(positions.stream().filter(stays).toList());
-    later.removeAll(behind.keySet());
+    // A producer goes back to just before its first load that is freed, which may be unlisted too.
+    versions.keySet().stream()
+        .filter(
+            label ->
+                lastStaying > 0
+                    && SavedLabel.PRODUCER.matcher(label).matches()
+                    && !stays.test(label))
+        .map(label -> producerOf(label) + ":" + (numberOf(label) - 1))
+        .filter(
+            label ->
+                !versions.containsKey(label)
+                    && numberOf(label) > saved.getOrDefault(producerOf(label), 0L))
+        .forEach(later::add);
+    List<String> behind = new ArrayList<>();
+    for (String position : positions) {
+      long number = saved.getOrDefault(producerOf(position), 0L);
+      if (stays.test(position) && numberOf(position) < number) {
+        later.remove(position);
+        behind.add(producerOf(position) + ":" + number);
+      }
+    }
     return Stream.of(
             remark(
                 "the backup lacks %d labelled loads that have no table. Their labels are free, so send them again",
@@ -58,7 +78,7 @@ record LaterLoads(Connection connection, Manifest backup) {
                 later.stream().filter(stays).toList()),
             remark(
                 "%d producers keep lower numbers than the backup has. If they are the same feeds, their loads are stored up to",
-                behind.values()))
+                behind))
         .flatMap(Optional::stream)
         .toList();
   }
@@ -82,20 +102,12 @@ record LaterLoads(Connection connection, Manifest backup) {
                     String.join(", ", Iterables.limit(labels, LABELS_IN_A_REMARK))));
   }
 
-  /** Returns those of the positions that the backup has a higher one for, each with that. */
-  private Map<String, String> behind(List<String> positions) {
-    Map<String, String> saved = new HashMap<>();
+  private Map<String, Long> savedNumbers() {
+    Map<String, Long> saved = new HashMap<>();
     backup.labels().stream()
         .filter(SavedLabel::isPosition)
-        .forEach(each -> saved.put(producerOf(each.label()), each.label()));
-    Map<String, String> behind = new TreeMap<>();
-    for (String here : positions) {
-      String there = saved.getOrDefault(producerOf(here), here);
-      if (numberOf(there) > numberOf(here)) {
-        behind.put(here, there);
-      }
-    }
-    return behind;
+        .forEach(each -> saved.put(producerOf(each.label()), numberOf(each.label())));
+    return saved;
   }
 
   private static String producerOf(String label) {

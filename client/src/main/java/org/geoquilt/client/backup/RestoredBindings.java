@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,15 +112,62 @@ final class RestoredBindings {
       if (each.kind().equals("function") || !causes.containsKey(each.name())) {
         continue;
       }
-      try (Statement statement = connection.createStatement()) {
-        statement.setEscapeProcessing(false);
-        statement.execute("CALL system.close_restored(" + Quoting.literal(each.name()) + ")");
-      }
+      close(connection, each.name());
       remarks.add(
           "Warning: %s would use %s, which is not what it used in the backup. So %s"
               .formatted(each.name(), causes.get(each.name()), consequence(each, restored)));
     }
+    remarks.addAll(closeReadersOfClosed(connection, restored));
     return remarks;
+  }
+
+  /** A closed table looks empty, so a policy that hides what it lists would hide nothing. */
+  private static List<String> closeReadersOfClosed(Connection connection, Manifest restored)
+      throws SQLException {
+    Set<String> guarded = new HashSet<>();
+    Deque<String> waiting = new ArrayDeque<>();
+    Set<String> withPolicies =
+        Set.copyOf(
+            TextResults.values(
+                connection,
+                "SELECT name FROM system.definitions WHERE kind = 'rights' AND sql LIKE 'CREATE POLICY%'"));
+    for (Manifest.Definition each : restored.definitions()) {
+      if (each.kind().equals("broken policy")
+          || (each.isPolicy() && !withPolicies.contains(each.name()))) {
+        waiting.add(each.name());
+      } else if (each.isPolicy()) {
+        guarded.add(each.name());
+      }
+    }
+    if (waiting.isEmpty()) {
+      return List.of();
+    }
+    SetMultimap<String, String> users = LinkedHashMultimap.create();
+    TextResults.rows(connection, DEPENDENCIES)
+        .forEach(row -> users.put(row.getLast(), row.getFirst()));
+    Map<String, Manifest.Definition> objects = Inventory.of(restored.definitions()).objects;
+    Set<String> reached = new HashSet<>(waiting);
+    List<String> remarks = new ArrayList<>();
+    while (!waiting.isEmpty()) {
+      String used = waiting.remove();
+      for (String user : Iterables.filter(users.get(used), reached::add)) {
+        waiting.add(user);
+        if (guarded.contains(user)) {
+          close(connection, user);
+          remarks.add(
+              "Warning: %s would use %s, whose rows are now hidden. So %s"
+                  .formatted(user, used, consequence(objects.get(user), restored)));
+        }
+      }
+    }
+    return remarks;
+  }
+
+  private static void close(Connection connection, String relation) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute("CALL system.close_restored(" + Quoting.literal(relation) + ")");
+    }
   }
 
   private static String consequence(Manifest.Definition relation, Manifest restored) {

@@ -30,7 +30,7 @@ public record SavedLabel(
     String label, String rows, String user, String digest, String tables, boolean plain) {
   private static final int LABELS_A_CALL = 5000;
 
-  private static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
+  static final Pattern PRODUCER = Pattern.compile("(?s)producer:.+:\\d{1,18}");
 
   /** Returns the labels of the loads that this version of the catalog shows. */
   static List<SavedLabel> readAll(Connection connection, long snapshot) throws SQLException {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.AccessControl;
@@ -96,11 +97,7 @@ final class StatementCatalog {
       own.add(new PgStatActivity(services, access).view());
       own.addAll(
           new SchemaDump(
-                  () ->
-                      context
-                          .past()
-                          .map(PastSnapshot::definitionsForDump)
-                          .orElseGet(context::snapshot),
+                  () -> context.past().map(this::definitionsForDump).orElseGet(context::snapshot),
                   services.catalog().sequences(),
                   this::visibleAccounts,
                   context::mayWork,
@@ -117,6 +114,12 @@ final class StatementCatalog {
               own);
     }
     return database;
+  }
+
+  private Snapshot definitionsForDump(PastSnapshot past) {
+    return past.definitionsForDump(
+        services.catalog().users().known().users().stream()
+            .allMatch(user -> user.isUnchangedSince(past.version())));
   }
 
   private Optional<Accounts> visibleAccounts() {
