@@ -2,7 +2,6 @@ package org.geoquilt.operator.order;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -13,9 +12,17 @@ import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Sort;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Queue;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import org.geoquilt.data.vector.HeapSize;
 
 /**
  * An external merge sort, and top-N: sorts in memory, or in runs on disk that are then merged.
+ * Runs that one merge cannot hold are first merged into fewer.
  * Under a limit it keeps only the best rows so far, and reads nothing but the keys of a row that
  * cannot displace one.
  */
@@ -23,6 +30,15 @@ public final class ExternalSort extends ConcatenatedSource {
   /** A merge holds one batch of every run. */
   private static final int RUN_BATCH_ROWS = 1024;
 
+  /** The share of the budget that the last merge may need, and that which an earlier one takes. */
+  private static final double LAST_MERGE_SHARE = 0.7;
+
+  private static final double EARLY_MERGE_SHARE = 0.35;
+
+  /** A stream of the spill file, and the most memory that a merge holds for it. */
+  private record Run(int stream, long mergeBytes) {}
+
+  private final Queue<Run> unmerged = new ArrayDeque<>();
   private final List<Type> types;
   private final RowComparator order;
   private final long limit;
@@ -63,7 +79,26 @@ public final class ExternalSort extends ConcatenatedSource {
       return sortHeld(Batch.TARGET_ROWS);
     }
     spill();
-    List<BatchSource> sorted = IntStream.range(0, runCount).mapToObj(runs::read).toList();
+    while (unmerged.size() > 2 && !fit(unmerged, LAST_MERGE_SHARE)) {
+      List<Run> group = new ArrayList<>(List.of(unmerged.remove(), unmerged.remove()));
+      while (!unmerged.isEmpty()
+          && fit(Iterables.concat(group, List.of(unmerged.element())), EARLY_MERGE_SHARE)) {
+        group.add(unmerged.remove());
+      }
+      try (BatchSource rows = merged(group)) {
+        writeRun(inRunBatches(rows));
+      }
+    }
+    return merged(unmerged);
+  }
+
+  private boolean fit(Iterable<Run> group, double share) {
+    return Streams.stream(group).mapToLong(Run::mergeBytes).sum()
+        <= share * context.memory().limit();
+  }
+
+  private BatchSource merged(Collection<Run> group) {
+    List<BatchSource> sorted = group.stream().map(run -> runs.read(run.stream())).toList();
     return new LimitOperator(new SortedRunMerger(sorted, types, order, memory, context), 0, limit);
   }
 
@@ -94,15 +129,39 @@ public final class ExternalSort extends ConcatenatedSource {
   }
 
   private void spill() {
-    long rowBytes = held.bytes() / Math.max(1, held.rows()) + 1;
-    long batchBytes = context.memory().limit() / 1024;
-    BatchSource sorted = sortHeld(Math.clamp(batchBytes / rowBytes, 1, RUN_BATCH_ROWS));
+    writeRun(sortHeld(batchRows(held.bytes(), held.rows())));
+  }
+
+  private int batchRows(long bytes, long rows) {
+    long rowBytes = bytes / Math.max(1, rows) + 1;
+    return Math.clamp(context.memory().limit() / 1024 / rowBytes, 1, RUN_BATCH_ROWS);
+  }
+
+  private void writeRun(BatchSource sorted) {
+    long mergeBytes = 0;
     for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
       context.checkpoint();
-      runs.append(runCount, batch.flat());
+      Batch flat = batch.flat();
+      mergeBytes = Math.max(mergeBytes, SortedRunMerger.bytesFor(flat));
+      runs.append(runCount, flat);
     }
-    runCount++;
+    unmerged.add(new Run(runCount++, mergeBytes));
     memory.close();
+  }
+
+  /** A merge gives larger batches than a run should have. */
+  private BatchSource inRunBatches(BatchSource merged) {
+    return new ConcatenatedSource() {
+      @Override
+      protected BatchSource nextPhase() {
+        Batch next = merged.next();
+        if (next == null) {
+          return null;
+        }
+        Batch rows = next.flat();
+        return BatchSource.inSlices(rows.size(), batchRows(HeapSize.of(rows), rows.size()), rows::slice);
+      }
+    };
   }
 
   @Override

@@ -34,7 +34,7 @@ final class SortedRunMerger extends ConcatenatedSource {
         Batch next = source.next();
         batch = next == null ? null : next.flat();
         position = 0;
-        long needed = batch == null ? 0 : 3 * HeapSize.of(batch);
+        long needed = batch == null ? 0 : bytesFor(batch);
         memory.add(needed - bytes);
         bytes = needed;
       }
@@ -69,6 +69,11 @@ final class SortedRunMerger extends ConcatenatedSource {
     this.order = order;
     this.memory = memory;
     this.context = context;
+  }
+
+  /** Returns the memory that a merge holds while this flat batch is a run's current one. */
+  static long bytesFor(Batch batch) {
+    return 3 * HeapSize.of(batch);
   }
 
   @Override

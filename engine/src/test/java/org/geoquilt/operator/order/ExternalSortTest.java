@@ -1,0 +1,63 @@
+package org.geoquilt.operator.order;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.OperatorContext;
+import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.Values;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExternalSortTest {
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.TEXT);
+  private static final int ROWS = 300;
+
+  @TempDir Path directory;
+
+  private static Batch largeRow(long key) {
+    return Batch.ofRows(TYPES, List.<Object[]>of(new Object[] {key, key + "x".repeat(60_000)}));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, Long.MAX_VALUE})
+  void testSortsMoreRunsThanOneMergeCanHold(long limit) {
+    MemoryBudget budget = MemoryBudget.ofNode(2 << 20, directory);
+    OperatorContext context =
+        new OperatorContext() {
+          @Override
+          public MemoryBudget memory() {
+            return budget;
+          }
+
+          @Override
+          public void checkpoint() {}
+        };
+    Sort plan =
+        new Sort(
+            new Values(TYPES, Batch.ofRows(TYPES, List.of())), SortKey.ascending(List.of(0)), limit);
+    BatchSource shuffled = BatchSource.inSlices(ROWS, 1, (row, _) -> largeRow(row * 7L % ROWS));
+
+    List<Object> keys = new ArrayList<>();
+    try (BatchSource sorted = new ExternalSort(plan, shuffled, context)) {
+      for (Batch rows = sorted.next(); rows != null; rows = sorted.next()) {
+        for (int row = 0; row < rows.size(); row++) {
+          keys.add(rows.column(0).get(row));
+          assertThat((String) rows.column(1).get(row)).startsWith(keys.getLast() + "x");
+        }
+      }
+    }
+
+    assertThat(keys).isEqualTo(LongStream.range(0, ROWS).limit(limit).boxed().toList());
+    assertThat(budget.reserved()).isZero();
+  }
+}
