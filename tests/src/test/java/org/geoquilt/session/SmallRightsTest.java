@@ -178,4 +178,26 @@ class SmallRightsTest extends RightsFixture {
     assertDenied(ann, "TABLE unfilled");
     assertFails("55000", administrator, "TABLE unfilled");
   }
+
+  @Test
+  void testTableOfADroppedOwnerComesBackAsTheAdministrators() throws SQLException {
+    administrator.run("CREATE ROLE leaver");
+    administrator.run(
+        """
+        CREATE FUNCTION is_left(n int) RETURNS boolean RETURN n > 0; ALTER FUNCTION is_left OWNER TO leaver;
+        CREATE SEQUENCE left_numbers; ALTER SEQUENCE left_numbers OWNER TO leaver;
+        CREATE TABLE left_over (id serial, n int DEFAULT nextval('left_numbers')); ALTER TABLE left_over OWNER TO leaver;
+        CREATE POLICY p ON left_over USING (is_left(n))""");
+    String version = administrator.run("TABLE system.snapshot").getFirst();
+    administrator.run("DROP OWNED BY leaver CASCADE");
+    administrator.run("DROP ROLE leaver");
+
+    administrator.run("CALL system.restore_table('left_over', '%s')".formatted(version));
+
+    assertThat(
+            administrator.run(
+                "SELECT DISTINCT pg_get_userbyid(relowner) FROM pg_class WHERE relname LIKE 'left%'"))
+        .containsExactly("administrator");
+    administrator.run("CREATE ROLE leaver");
+  }
 }

@@ -1,30 +1,29 @@
 package org.geoquilt.operator.order;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Queue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.plan.Sort;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Queue;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import org.geoquilt.data.vector.HeapSize;
 
 /**
- * An external merge sort, and top-N: sorts in memory, or in runs on disk that are then merged.
- * Runs that one merge cannot hold are first merged into fewer.
- * Under a limit it keeps only the best rows so far, and reads nothing but the keys of a row that
- * cannot displace one.
+ * An external merge sort, and top-N: sorts in memory, or in runs on disk that are then merged. Runs
+ * that one merge cannot hold are first merged into fewer. Under a limit it keeps only the best rows
+ * so far, and reads nothing but the keys of a row that cannot displace one.
  */
 public final class ExternalSort extends ConcatenatedSource {
   /** A merge holds one batch of every run. */
@@ -159,7 +158,8 @@ public final class ExternalSort extends ConcatenatedSource {
           return null;
         }
         Batch rows = next.flat();
-        return BatchSource.inSlices(rows.size(), batchRows(HeapSize.of(rows), rows.size()), rows::slice);
+        return BatchSource.inSlices(
+            rows.size(), batchRows(HeapSize.of(rows), rows.size()), rows::slice);
       }
     };
   }

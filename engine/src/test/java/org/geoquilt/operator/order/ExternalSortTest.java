@@ -44,7 +44,9 @@ class ExternalSortTest {
         };
     Sort plan =
         new Sort(
-            new Values(TYPES, Batch.ofRows(TYPES, List.of())), SortKey.ascending(List.of(0)), limit);
+            new Values(TYPES, Batch.ofRows(TYPES, List.of())),
+            SortKey.ascending(List.of(0)),
+            limit);
     BatchSource shuffled = BatchSource.inSlices(ROWS, 1, (row, _) -> largeRow(row * 7L % ROWS));
 
     List<Object> keys = new ArrayList<>();

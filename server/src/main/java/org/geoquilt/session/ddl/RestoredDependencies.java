@@ -20,6 +20,7 @@ import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Revision;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
@@ -281,7 +282,10 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
       return false;
     }
     RelationIdentity identity =
-        last.identity().inSchema(schema.get().oid()).withProtection(lastProtection(last));
+        last.identity()
+            .inSchema(schema.get().oid())
+            .ownedBy(lastOwner(last))
+            .withProtection(lastProtection(last));
     if (last instanceof Sequence sequence) {
       editor.load().ddl().put(sequence.withIdentity(identity).withOwnedBy(Optional.empty()));
       return true;
@@ -306,8 +310,15 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
 
   /** Returns the protection of a dropped object, less the roles that no longer exist. */
   Protection lastProtection(CatalogObject last) {
-    return last.protection()
-        .withoutDroppedRoles(
-            role -> !editor.context().rights().authorityOf(role).roles().isEmpty());
+    return last.protection().withoutDroppedRoles(this::exists);
+  }
+
+  /** Returns the owner of a dropped object. The administrators stand in for one that is gone. */
+  String lastOwner(CatalogObject last) {
+    return exists(last.owningRole()) ? last.owner() : Role.ADMINISTRATOR.sqlName();
+  }
+
+  private boolean exists(String role) {
+    return !editor.context().rights().authorityOf(role).roles().isEmpty();
   }
 }

@@ -182,13 +182,14 @@ public final class TableRestore {
             new TableName(past.definitions().namespace().schemaOf(source).name(), source.name()),
             false);
     names.isFree(schema, source.name(), false);
+    RestoredDependencies dependencies = dependencies(past);
     Table wanted =
         source
             .withColumns(
                 source.columns(), new ColumnIds(source.columnIds().ids(), last.columnIds().last()))
             .withIdentity(
-                new RelationIdentity(source.oid(), schema.oid(), source.name(), last.owner()));
-    RestoredDependencies dependencies = dependencies(past);
+                new RelationIdentity(
+                    source.oid(), schema.oid(), source.name(), dependencies.lastOwner(last)));
     Table created = create(source, dependencies.restoreSequences(source, wanted));
     // The policies come last, since their functions may read the table.
     Protection protection = lastProtection(last, created, dependencies);
