@@ -8,6 +8,8 @@
 
 **Fix.** `PortableText` also gives functions their schema, and writes times so that every session reads them alike. Bound bodies go through it, and `pg_depend` lists their sources. A table or materialised view can be created `WITH (audit_reads)`.
 
+That fix put a body that groups by a primary key before the key, as a second independent test found (`dump-puts-a-function-before-its-key`). `pg_depend` now lists that key, and `testFunctionsGoOutAndComeBack` failed without it.
+
 **Test.** `MovingDataTest.testRulesMeanTheSameAfterADump` and `testAuditedRelationsComeBackFromADump` failed without the fix. The doubled operator was seen to fail in its case alone.
 
 **Cost.** A dump plans each bound body, once for each state of the catalog. A first version planned them all for each function, and 200 functions then took 18 to 26 s on a busy machine.

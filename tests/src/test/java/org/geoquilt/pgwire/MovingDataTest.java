@@ -100,10 +100,17 @@ class MovingDataTest {
         CREATE VIEW s.v AS SELECT s.east(geom) FROM s.t;
         REVOKE EXECUTE ON FUNCTION s.above FROM PUBLIC
         """);
+    sql(
+        geoquilt,
+        """
+        CREATE TABLE s.keyed (id int PRIMARY KEY, n int); INSERT INTO s.keyed VALUES (1, 7);
+        CREATE FUNCTION s.grouped(wanted int) RETURNS int RETURN (SELECT n FROM s.keyed WHERE id = wanted GROUP BY id);
+        CREATE MATERIALIZED VIEW s.stored AS SELECT s.grouped(1)""");
     String question =
         "SELECT east, n, (SELECT cardinality(proacl) FROM pg_proc WHERE proname = 'above') FROM s.v, s.above(1)";
     script(postgis, dump(geoquilt, "--no-owner"));
     assertThat(sql(postgis, question).strip()).isEqualTo("3|2|1");
+    assertThat(sql(postgis, "SELECT grouped, s.grouped(1) FROM s.stored").strip()).isEqualTo("7|7");
     sql(geoquilt, "DROP SCHEMA s CASCADE");
     script(geoquilt, dump(postgis, "--no-owner"));
     assertThat(sql(geoquilt, question).strip()).isEqualTo("3|2|1");

@@ -63,9 +63,23 @@ public record PortableText(NameEnvironment session) {
 
   /** Whether the view groups by a primary key and reads the table's other columns. */
   public boolean needsKeys(Table view) {
-    List<Token> query = queryOf(view);
+    return needsKeys(queryOf(view), List.of());
+  }
+
+  /** Tells the same of a function's RETURN body. */
+  public boolean needsKeys(UserFunction function) {
+    return !function.sources().isEmpty()
+        && unlessRefused(
+                () -> {
+                  FunctionDefinition definition = definitionOf(function);
+                  return needsKeys(queryOf(function, definition), definition.parameterTypes());
+                })
+            .orElse(false);
+  }
+
+  private boolean needsKeys(List<Token> query, List<Type> parameters) {
     return query.stream().anyMatch(token -> token.is("group"))
-        && new Observer("", false, List.of()).headings(query).isEmpty();
+        && new Observer("", false, parameters).headings(query).isEmpty();
   }
 
   /** Returns an expression over a table's columns with all its names qualified. It may be empty. */
@@ -85,24 +99,16 @@ public record PortableText(NameEnvironment session) {
   }
 
   private String returnClause(UserFunction function, boolean qualified) {
-    FunctionDefinition definition =
-        FunctionDefinition.of(FunctionText.current(function, session.snapshot().namespace()));
+    FunctionDefinition definition = definitionOf(function);
     List<Token> body = definition.body();
-    if (!qualified) {
-      return "RETURN " + Token.written(body.subList(1, body.size()));
-    }
-    // The named parameters are the columns of a row that has the function's name.
-    String row =
-        definition.parameters().stream()
-            .filter(each -> !each.name().isEmpty())
-            .map(
-                each ->
-                    "NULL::" + QueryInliner.sql(each.type()) + " AS " + Quoting.name(each.name()))
-            .collect(
-                Collectors.joining(
-                    ", ", "FROM (SELECT ", ") AS " + Quoting.name(function.bareName())));
-    List<Token> query = PlanBuilder.concat(body, Lexer.tokens(row));
-    return "RETURN " + qualify(query, 1, body.size(), definition.parameterTypes());
+    return "RETURN "
+        + (qualified
+            ? qualify(queryOf(function, definition), 1, body.size(), definition.parameterTypes())
+            : Token.written(body.subList(1, body.size())));
+  }
+
+  private FunctionDefinition definitionOf(UserFunction function) {
+    return FunctionDefinition.of(FunctionText.current(function, session.snapshot().namespace()));
   }
 
   private NameResolver publicNames() {
@@ -114,6 +120,20 @@ public record PortableText(NameEnvironment session) {
     return options.contains(".")
         ? options
         : OPERATOR_CLASS.matcher(options).replaceAll(PREFIX + "$0");
+  }
+
+  /** The named parameters are the columns of a row that has the function's name. */
+  private static List<Token> queryOf(UserFunction function, FunctionDefinition definition) {
+    String row =
+        definition.parameters().stream()
+            .filter(each -> !each.name().isEmpty())
+            .map(
+                each ->
+                    "NULL::" + QueryInliner.sql(each.type()) + " AS " + Quoting.name(each.name()))
+            .collect(
+                Collectors.joining(
+                    ", ", "FROM (SELECT ", ") AS " + Quoting.name(function.bareName())));
+    return PlanBuilder.concat(definition.body(), Lexer.tokens(row));
   }
 
   private List<Token> queryOf(Table view) {

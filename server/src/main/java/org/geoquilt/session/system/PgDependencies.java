@@ -87,6 +87,10 @@ record PgDependencies(SystemCatalog database) {
       for (long source : oidsOf(function.sources())) {
         rows.add(onRelation(CatalogOids.PROCEDURE, Oids.shown(function.oid()), source, NORMAL));
       }
+      if (database.portable().needsKeys(function)) {
+        rows.addAll(
+            onKeys(CatalogOids.PROCEDURE, Oids.shown(function.oid()), oidsOf(function.sources())));
+      }
       TableName returned = FunctionDefinition.of(function).rowsOf();
       if (returned != null) {
         database.tables().stream()
@@ -116,22 +120,18 @@ record PgDependencies(SystemCatalog database) {
       rows.add(onRelation(CatalogOids.REWRITE, rule, Oids.shown(view.oid()), INTERNAL));
       read.forEach(source -> rows.add(onRelation(CatalogOids.REWRITE, rule, source, NORMAL)));
       if (database.portable().needsKeys(view)) {
-        new PgConstraints(database)
-            .all().stream()
-                .filter(key -> key.kind().equals("p") && read.contains(key.table().oid()))
-                .forEach(
-                    key ->
-                        rows.add(
-                            row(
-                                CatalogOids.REWRITE,
-                                rule,
-                                CatalogOids.CONSTRAINT,
-                                key.oid(),
-                                0,
-                                NORMAL)));
+        rows.addAll(onKeys(CatalogOids.REWRITE, rule, read));
       }
     }
     return rows.stream();
+  }
+
+  private List<Object[]> onKeys(long catalog, long object, List<Long> tables) {
+    return new PgConstraints(database)
+        .all().stream()
+            .filter(key -> key.kind().equals("p") && tables.contains(key.table().oid()))
+            .map(key -> row(catalog, object, CatalogOids.CONSTRAINT, key.oid(), 0, NORMAL))
+            .toList();
   }
 
   private static List<Long> oidsOf(List<ViewSource> sources) {
