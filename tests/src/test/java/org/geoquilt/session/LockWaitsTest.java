@@ -375,6 +375,7 @@ class LockWaitsTest {
   void testVolatileFunctionInReturningSeesTheHoldersOtherChanges(String list, String row)
       throws Exception {
     ann.run("BEGIN; UPDATE t SET n = 3; UPDATE plain SET n = 7; INSERT INTO plain VALUES (3, 3)");
+    ann.run("COMMENT ON TABLE plain IS 'new'; CREATE INDEX ON plain (id)");
     Future<List<String>> waiting =
         startWaiting(bob, INCREMENT + " WHERE id = 1 RETURNING " + list, 1);
     ann.run("COMMIT");

@@ -174,9 +174,11 @@ public final class ChangeExecution {
     Actions again = recheck.otherForm().map(this::planActions).orElse(first);
     Actions narrowed = again.narrowedBy(recheck);
     transaction.moveToLatestSnapshot();
-    Optional<Snapshot> snapshot = recheck.before().beside(transaction.contents(), again.plans());
+    Snapshot latest = transaction.contents();
+    Optional<Snapshot> snapshot = recheck.before().beside(latest, again.plans());
     long[] untouched = recheck.candidates().untouched();
     if (snapshot.isPresent()
+        && recheck.before().areDefinedAlikeIn(latest, again.plans())
         && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
       recheck.doubts().forEach(rows -> requireNone(rows, snapshot));
       WrittenItems rewritten = new WrittenItems(table.id());

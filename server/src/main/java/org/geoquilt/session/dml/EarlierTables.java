@@ -2,6 +2,7 @@ package org.geoquilt.session.dml;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Snapshot;
@@ -36,19 +37,11 @@ record EarlierTables(Snapshot before) {
 
   /**
    * Returns the latest snapshot, and without names the tables that these plans read as they were.
-   * There is none if one of those has been altered or truncated meanwhile.
+   * There is none if one of those has other columns by now, or has been truncated.
    */
   Optional<Snapshot> beside(Snapshot latest, Stream<Plan> plans) {
-    List<Table> read =
-        plans
-            .flatMap(Scan::allIn)
-            .map(Scan::table)
-            .distinct()
-            .flatMap(id -> before.table(id).stream())
-            .toList();
-    if (!read.stream()
-        .allMatch(
-            then -> latest.table(then.id()).filter(now -> continues(now, then)).isPresent())) {
+    List<Table> read = readBy(plans);
+    if (!holdsForAll(read, latest, EarlierTables::continues)) {
       return Optional.empty();
     }
     Namespace all =
@@ -56,11 +49,31 @@ record EarlierTables(Snapshot before) {
     return Optional.of(latest.withNamespace(all));
   }
 
+  /** Whether the tables that these plans read still have the names, rights and rules they had. */
+  boolean areDefinedAlikeIn(Snapshot latest, Stream<Plan> plans) {
+    return holdsForAll(
+        readBy(plans),
+        latest,
+        (now, then) -> now.identity().equals(then.identity()) && now.rules().equals(then.rules()));
+  }
+
+  private List<Table> readBy(Stream<Plan> plans) {
+    return plans
+        .flatMap(Scan::allIn)
+        .map(Scan::table)
+        .distinct()
+        .flatMap(id -> before.table(id).stream())
+        .toList();
+  }
+
+  private static boolean holdsForAll(
+      List<Table> earlier, Snapshot latest, BiPredicate<Table, Table> test) {
+    return earlier.stream()
+        .allMatch(then -> latest.table(then.id()).filter(now -> test.test(now, then)).isPresent());
+  }
+
   private static boolean continues(Table now, Table then) {
-    return now.log().floor() == then.log().floor()
-        && now.identity().equals(then.identity())
-        && now.columns().equals(then.columns())
-        && now.rules().equals(then.rules());
+    return now.log().floor() == then.log().floor() && now.columns().equals(then.columns());
   }
 
   private static Table nameless(Table table) {
