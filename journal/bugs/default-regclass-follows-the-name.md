@@ -13,5 +13,5 @@ A dependency in the catalog lost: tables could then depend on each other in circ
 
 **Cost.** Each `DROP` looks through the rules of all tables.
 
-**Left.** A rule that an earlier release stored is bound at its table's next `ALTER TABLE`, since its name meant what each writer's search path said. So is a restored one that names a later view, or closes a circle of tables.
+**Left.** A rule that an earlier release stored keeps its name until it is stated again, since that name meant what each writer's search path said. So does one that names a temporary table from a lasting one, and a restored one that names a later view or closes a circle of tables.
 A `DROP` that commits beside the making of such a rule leaves it a number that means no table.

@@ -156,6 +156,30 @@ class HiddenOrderTest extends RightsFixture {
     orderDoesNotDependOnHiddenPlaces(name, rows, script);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          single  | 12 | CREATE VIEW $ AS SELECT DISTINCT ON (geom) id, 0 AS n FROM $_all
+          fewer   |  5 | CREATE TABLE $ AS SELECT DISTINCT ON (ST_X(geom)::int) id, 0 AS n FROM $_all LIMIT 5
+          partial | 12 | CREATE VIEW $ AS SELECT DISTINCT ON (id / 100, geom) id, 0 AS n FROM $_all ORDER BY id / 100
+          chosen  |  1 | CREATE TABLE $ AS SELECT 0 AS id, 0 AS n; UPDATE $ SET id = (SELECT DISTINCT ON (geom) id FROM $_all LIMIT 1)
+          """)
+  void testDistinctOnDoesNotSortByHiddenPlaces(String name, int rows, String script)
+      throws SQLException {
+    orderDoesNotDependOnHiddenPlaces(name, rows, script);
+  }
+
+  @Test
+  void testDistinctOnKeepsAnOrderThatIsAskedFor() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE stops AS SELECT id, ST_Point(-id / 2, 0) AS geom FROM generate_series(2, 7) id;
+        CREATE TABLE western AS SELECT DISTINCT ON (ST_X(geom)) id FROM stops ORDER BY ST_X(geom), id DESC LIMIT 2""");
+    assertThat(administrator.run("SELECT array_agg(id) FROM western")).containsExactly("{7,5}");
+  }
+
   @Test
   void testRowsThatMayBeLoadedAgainAreSentAsTheyWereLoaded() throws Exception {
     administrator.run(

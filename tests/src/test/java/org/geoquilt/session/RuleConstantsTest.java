@@ -64,6 +64,35 @@ class RuleConstantsTest extends RightsFixture {
         .containsExactly("twin");
   }
 
+  /** A name stays in the rule, as in one that an earlier release has stored. */
+  @Test
+  void testAlterationBindsNoRuleButItsOwnAndNoneToATemporaryTable() throws SQLException {
+    SqlClient first = logIn("ann", 1);
+    first.run(
+        """
+        CREATE TEMP TABLE passing (id int);
+        CREATE TABLE lasting (about text DEFAULT 'passing'::regclass::text);
+        DROP TABLE passing; CREATE TABLE passing (id int)""");
+
+    first.run("ALTER TABLE lasting ADD remark text; ALTER TABLE passing RENAME TO passed");
+
+    ann.run("CREATE TABLE passing (id int)");
+    assertThat(ann.run("INSERT INTO lasting DEFAULT VALUES RETURNING about"))
+        .containsExactly("passing");
+  }
+
+  @Test
+  void testDumpLearnsWhichTableMustComeFirst() throws SQLException {
+    ann.run(
+        """
+        CREATE TABLE zones (id int);
+        CREATE TABLE about_zones (about oid DEFAULT 'zones'::regclass CHECK (about = 'zones'::regclass))""");
+    assertThat(
+            ann.run(
+                "SELECT classid::regclass::text FROM pg_depend WHERE refobjid = 'zones'::regclass AND deptype = 'n'"))
+        .containsExactlyInAnyOrder("pg_attrdef", "pg_constraint");
+  }
+
   @Test
   void testDropOfTheNamedTableNeedsCascade() throws SQLException {
     ann.run(

@@ -68,7 +68,7 @@ record GroupOrder(OrderedPlan rows, List<Integer> keys) {
   }
 
   /** Taint analysis: tells of each column whether it is a shape, or is computed from one. */
-  private static List<Boolean> fromShapes(Plan plan) {
+  static List<Boolean> fromShapes(Plan plan) {
     List<Boolean> read =
         plan.inputs().stream().flatMap(input -> fromShapes(input).stream()).toList();
     List<Type> types = plan.types();

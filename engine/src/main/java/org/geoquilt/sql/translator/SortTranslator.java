@@ -65,7 +65,8 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     }
     OrderedPlan input = untyped.typed();
     List<SortKey> order =
-        PlanBuilder.concat(keys(), ordered || picksInOrder ? input.order() : List.of());
+        PlanBuilder.concat(
+            orderingKeys(input), ordered || picksInOrder ? input.order() : List.of());
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     boolean listComesLast =
         SelectList.callsSequences(node.getInput())
@@ -175,6 +176,17 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
 
   private List<SortKey> keys() {
     return node.getCollation().getFieldCollations().stream().map(SortTranslator::key).toList();
+  }
+
+  /** DISTINCT ON sorts by its keys unasked. Those that come from a shape would tell places. */
+  private List<SortKey> orderingKeys(OrderedPlan input) {
+    if (!relations.discreet() || distinctOn().isEmpty()) {
+      return keys();
+    }
+    List<Boolean> placed = GroupOrder.fromShapes(input.plan());
+    return keys().stream()
+        .filter(key -> !(isDistinctOn(key.column()) && placed.get(key.column())))
+        .toList();
   }
 
   private List<Integer> distinctOn() {

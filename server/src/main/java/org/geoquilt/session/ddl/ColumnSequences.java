@@ -18,7 +18,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.statement.StatementContext;
-import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.planner.SequenceLiterals;
 import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.tree.TableName;
@@ -101,7 +100,6 @@ record ColumnSequences(StatementContext context, RelationNames names, Load load)
       rules.add(TableRule.Default.nextValue(column.name(), sequence.oid()));
     }
     rules.replaceAll(rule -> rule instanceof TableRule.Default stated ? bind(stated, table) : rule);
-    rules.replaceAll(rule -> RuleConstants.bind(rule, table, context.names(), namespace()));
     return table.withDefaults(rules);
   }
 

@@ -37,6 +37,7 @@ import org.geoquilt.session.state.TemporaryTables;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.CallBinding;
@@ -119,6 +120,10 @@ public final class DdlStatements {
     };
   }
 
+  private Table withBoundConstants(Table table) {
+    return RuleConstants.bind(table, _ -> true, context.names());
+  }
+
   private ColumnSequences columnSequences() {
     return new ColumnSequences(context, names, context.transaction().load("CREATE TABLE"));
   }
@@ -148,7 +153,8 @@ public final class DdlStatements {
       case Statement.RestoreTable(TableName name, Table table, var identities) -> {
         Load load = context.transaction().load("CREATE TABLE");
         RelationIdentity identity = context.newIdentity(schemaForRestored(load, name), name.name());
-        Table numbered = columnSequences().restore(table.withIdentity(identity), identities);
+        Table numbered =
+            columnSequences().restore(withBoundConstants(table.withIdentity(identity)), identities);
         create(load, names.withIndexesNamed(load, numbered, true));
         yield new StatementResult.Done("CREATE TABLE");
       }
@@ -230,7 +236,7 @@ public final class DdlStatements {
           definition
               .get()
               .withIdentity(withOptions(context.newIdentity(schema, name.name()), options));
-      Table numbered = columnSequences().define(table, identities.get());
+      Table numbered = columnSequences().define(withBoundConstants(table), identities.get());
       RowRules.requireValid(create(load, names.withIndexesNamed(load, numbered, false)), context);
     }
     return new StatementResult.Done("CREATE TABLE");

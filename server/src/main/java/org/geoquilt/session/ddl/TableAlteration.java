@@ -18,6 +18,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
+import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.parser.TableBuilder;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.PolicyColumns;
@@ -66,9 +67,12 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
    * place.
    */
   private void redefine(Load load, Table table, TableBuilder builder) {
+    Table written = PolicyColumns.protect(table, builder.table(), context);
     Table stated =
-        TimeLiterals.ofRules(
-            PolicyColumns.protect(table, builder.table(), context), builder.stated(), context);
+        RuleConstants.bind(
+            TimeLiterals.ofRules(written, builder.stated(), context),
+            at -> builder.stated().contains(written.rules().get(at)),
+            context.names());
     Table altered =
         names.withIndexesNamed(
             load,

@@ -38,6 +38,7 @@ record PgDependencies(SystemCatalog database) {
                 ofFunctions(),
                 ofIndexes(),
                 ofDefaults(),
+                ofChecks(),
                 ofPolicies(),
                 ofExtension()));
   }
@@ -178,12 +179,29 @@ record PgDependencies(SystemCatalog database) {
               AUTOMATIC));
       database.stored(column.relation()).rules(TableRule.Default.class).stream()
           .filter(rule -> rule.column().equals(column.column().name()))
-          .flatMap(rule -> rule.sequences().stream())
+          .flatMap(rule -> Stream.concat(rule.sequences().stream(), tablesOf(rule)))
           .forEach(
-              sequence ->
-                  rows.add(onRelation(CatalogOids.DEFAULT, oid, Oids.shown(sequence), NORMAL)));
+              used -> rows.add(onRelation(CatalogOids.DEFAULT, oid, Oids.shown(used), NORMAL)));
     }
     return rows.stream();
+  }
+
+  private Stream<Object[]> ofChecks() {
+    List<Object[]> rows = new ArrayList<>();
+    for (PgConstraints.Listed check : new PgConstraints(database).all()) {
+      database.stored(check.table()).rules(TableRule.Check.class).stream()
+          .filter(rule -> rule.name().equals(check.name()))
+          .flatMap(this::tablesOf)
+          .forEach(
+              used ->
+                  rows.add(
+                      onRelation(CatalogOids.CONSTRAINT, check.oid(), Oids.shown(used), NORMAL)));
+    }
+    return rows.stream();
+  }
+
+  private Stream<Long> tablesOf(TableRule rule) {
+    return RuleConstants.tablesOf(rule, database.namespace()).stream().map(Table::oid).distinct();
   }
 
   private Stream<Object[]> ofPolicies() {

@@ -3,8 +3,10 @@ package org.geoquilt.session.system;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
@@ -26,15 +28,32 @@ public final class RuleConstants {
 
   private RuleConstants() {}
 
-  /** Returns a rule of this table as it is to be kept. A name that means no table stays a name. */
-  public static TableRule bind(
-      TableRule rule, Table table, NameResolver names, Namespace namespace) {
+  /**
+   * Returns the table as it is to be kept. A name stays a name if it means no table, or one that
+   * ends before this one.
+   *
+   * @param isStated tells by its position whether the statement has written a rule. Any other was
+   *     written under another session's names
+   */
+  public static Table bind(Table table, IntPredicate isStated, NameResolver names) {
+    List<TableRule> rules = table.rules();
+    return table.withRules(
+        IntStream.range(0, rules.size())
+            .mapToObj(at -> isStated.test(at) ? bind(rules.get(at), table, names) : rules.get(at))
+            .toList());
+  }
+
+  private static TableRule bind(TableRule rule, Table table, NameResolver names) {
+    Namespace namespace = names.environment().snapshot().namespace();
     TableName own = new TableName(namespace.schemaOf(table).name(), table.name());
     Function<TableName, Optional<Relation>> lookUp =
         name ->
             willMean(name, own, names)
                 ? Optional.of(table)
-                : names.find(name).filter(Table.class::isInstance);
+                : names
+                    .find(name)
+                    .filter(Table.class::isInstance)
+                    .filter(used -> namespace.isTemporary(table) || !namespace.isTemporary(used));
     return edited(
         rule,
         sql ->
