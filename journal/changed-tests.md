@@ -116,11 +116,11 @@ Each was judged by someone who did not change it.
 
 ## Grouping keys that are spelt twice
 
-- `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, judged as strict by a tester: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.
+- `TranscriptsTest.anotherSpellingOfAKeyIsNullInTheTotal`, judged as strict by an independent review: no longer an expected failure. Its statement with a cast must hold, and that with `COLLATE "C"` must be refused, in `refusesWhatItMightAnswerOtherwise`.
 
 ## Arrays made from a vector
 
-- `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, judged stricter by a tester: its assertion must now hold, beside two new ones. The expected failure is `soDoesALongerOne`.
+- `SmallAnswersTest.anArrayKeepsTheBoundsOfAVector`, judged stricter by an independent review: its assertion must now hold, beside two new ones. The expected failure is `soDoesALongerOne`.
 
 ## Removals under a committed label
 
@@ -138,7 +138,7 @@ Each was judged by someone who did not change it.
 
 ## Separators
 
-- `OddFilesTest`: the header `a; b; c,d` had to load, and must now be refused. A tester judged that rightly changed.
+- `OddFilesTest`: the header `a; b; c,d` had to load, and must now be refused. An independent review judged that rightly changed.
 
 ## Counters
 
@@ -151,7 +151,7 @@ Each was judged by someone who did not change it.
 
 ## The verdicts on those since 0e6dd529
 
-Judged at 66c424be by a tester who changed none of them, by reading the diff from 0e6dd529. The tests were not run.
+Judged at 66c424be by someone who changed none of them, by reading the diff from 0e6dd529. The tests were not run.
 
 - `ResentScriptsTest`: stricter. Two expected failures must now hold, with the same bodies; the rest is added.
 - `LoadLabelsTest.aTableThatWasCopiedIsTheSameAndOneThatWasMadeAnewIsNot`, `EarlierDefinitionsTest` and `EarlierLabelsTest`, which reset the label before they remove rows after a retry: as strict about what they test, with the same assertions. They relied in passing on a removal that a resent script cannot be allowed, and `ResentScriptsTest` requires its refusal.
@@ -182,13 +182,13 @@ Nothing in `faults/` has changed, and the other tests have only gained lines.
 - `ResentScriptsTest.aTableThatWasEmptiedUnderAnotherNameIsNotFilledTwice`, judged at the end: no longer an expected failure, and otherwise the same.
 - `EarlierDefinitionsTest`, judged at the end: the retry that renames a column must succeed again, the other load's column has the query's name, and the retry with `LIKE` is a new expected failure.
 
-A tester who changed none of them read the others at d1ba03a2. The tests that only lost their mark as expected failures are stricter, and `UnsupportedSyntaxTest` is as strict, since its removed case is now supported and tested.
+Someone who changed none of them read the others at d1ba03a2. The tests that only lost their mark as expected failures are stricter, and `UnsupportedSyntaxTest` is as strict, since its removed case is now supported and tested.
 The first change of `EarlierDefinitionsTest` was right for the undoing of a fix, but missed a case, which the second has.
 Another read the last two at 2ad77365, and found both stricter.
 
 ## The fault check, for labels that refuse every retry
 
-A tester who did not write the changes read `faults/blackbox` and `faults/check` against cab2c210. They were read, not run against planted bugs.
+Someone who did not write the changes read `faults/blackbox` and `faults/check` against cab2c210. They were read, not run against planted bugs.
 
 - Reused labels: stricter. Another load was allowed to be stored or refused in any way; now it must get 23G01 and leave no row.
 - Retries: stricter. 23G01 counts as an acknowledgement, so its rows must be there. Two successes under one label, and a 23G01 before any attempt that could have committed, are new violations.
@@ -199,7 +199,7 @@ A tester who did not write the changes read `faults/blackbox` and `faults/check`
 
 ## Labels, keys, namespaces, sequences and clones
 
-A tester who wrote none of these changes read every changed fault test and expectation between cab2c210 and cf9ddddd. All patches in `faults/planted` still apply; none was run.
+Someone who wrote none of these changes read every changed fault test and expectation between cab2c210 and cf9ddddd. All patches in `faults/planted` still apply; none was run.
 
 | test | verdict |
 |---|---|

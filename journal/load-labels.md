@@ -52,7 +52,7 @@ The rule is `TransactionLabel` and `LabelFailure`, and one test in `Catalog.comm
   An error that `ROLLBACK TO` undoes does not end the load: the client has chosen to go on, as `ON_ERROR_ROLLBACK` does. We feared that GDAL's probes would trip this rule; `ogr2ogr -overwrite` and `-append` do not.
 - **`SET LOCAL` leaves nothing behind.** Behind a transaction pooler, a refusal that outlived the transaction would hit another client. `PooledLabelsTest` runs PgBouncer.
 
-A tester who had not written it found two holes in the first version. Filling a temporary table committed the label, so a client that died before its real `INSERT` was later told "already stored".
+An independent test found two holes in the first version. Filling a temporary table committed the label, so a client that died before its real `INSERT` was later told "already stored".
 And a `SET` that itself failed (too long a label, a missing quote) left no guard, so that each run of the script loaded without a label. Temporary rows now count as definitions do, and a failed `SET` refuses writes.
 
 `./geoquilt load` can compare, since it has the files. It stores a digest of them and of its options, and `system.loads` names the tables that a load filled by their lasting ids, so a table made anew is not mistaken for the old one.

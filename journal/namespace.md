@@ -37,7 +37,7 @@ table, and a subquery in the place of one whose columns differ. A subquery has n
 rewritten text, and refuses if that fails; a backup that loses a view would be worse.
 
 The old test of whether a view can notice a column missed whole rows (`row_to_json(t)`) and column aliases (`t (a, b)`). `TableReferences` counts both.
-I then assumed that a whole row keeps the columns of the view's day, as a star does. A tester showed that PostgreSQL gives it those of today. So `ALTER TABLE` binds such a view anew.
+I then assumed that a whole row keeps the columns of the view's day, as a star does. An independent test showed that PostgreSQL gives it those of today. So `ALTER TABLE` binds such a view anew.
 
 **Names** are resolved by `NameResolver` alone. `UPDATE` and `DELETE` are still rewritten as queries. Their target used to be written `public.t`, so that no `WITH`
 query could hide it; now it has the reserved schema `pg_search_path`. The validator knows a table by its last name, so with two schemas

@@ -10,7 +10,7 @@ commits after replicas died, read errors, foreign and old directories of coordin
 ## At 14659133 and the commits after it
 
 These runs followed overlapping epochs, epochs that leave slow third replicas behind, spools that are sent as they are, the separate record of rows that have moved away, and a new rule for a restricted role's past.
-Their tester wrote none of that code. Each run used a checkout of its own commit, on a machine with two to four times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.**
+Their author wrote none of that code. Each run used a checkout of its own commit, on a machine with two to four times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.**
 
 | run | commit | what | history | seed | faults | answers | loads stored | verdict |
 |--:|---|---|---|--:|--:|--:|--:|---|
@@ -49,14 +49,14 @@ No run had `--large` or `--fieldwork`, so no spool was damaged on its way. `try-
 - **The feed's excuse for 40001 was wider than the manual.** The manual lets a lock be lost when the gateway that keeps the locks changes or is out of reach. A minute is right for that, since a gateway that did not answer is passed over for up to a minute,
   and its return is another change. But the judge also excused the minute after faults of workers alone. It now excuses only episodes that harm a gateway or a coordinator, and runs 126 and 128 pass under that rule too.
   Episodes follow each other within seconds, so put the workers' episodes first in a run that is to test locks.
-- **`PlacementBenchmarkTest`** is weaker than it was, and that is acceptable. It is no fault test, and neither the brief nor the manual promises fewer cut shapes than Hilbert ranges give.
+- **`PlacementBenchmarkTest`** is weaker than it was, and that is acceptable. It is no fault test, and no document promises fewer cut shapes than Hilbert ranges give.
   [The trade](dense-areas.md) is recorded: 0.73% of the parcels are cut against 0.63%, under a limit of 0.79%. The test's name still says "fewer shapes", which holds only for burns and reserves.
 - **The simulation's referee** is unchanged, as are its 2,000 seeds. Its committers now overlap epochs. It covers less in three ways: a committer restarts only while no epoch is in flight, a committer reads the members without delay,
   and the default suite replays 3 seeds in place of 20. It still caught all seven planted bugs of epochs, quorums and spools that were tried at d71e70e9. Later changes only add cases, and demand that some epochs overlapped.
 
 ## At 74679f20 and the commits after it
 
-These runs followed history, row locks, `ADD COLUMN` without a copy, stored join indexes and warm-ups. Their tester wrote none of that code, but did write the mend of (b).
+These runs followed history, row locks, `ADD COLUMN` without a copy, stored join indexes and warm-ups. Their author wrote none of that code, but did write the mend of (b).
 The machine had three to five times as much work as cores, and the nodes ran with `-XX:TieredStopAtLevel=1`. **No run lost an acknowledged row or gave a wrong answer.**
 
 `faults/feed --editors` adds three kinds of client to the dense feed. One reads the fed tables again at earlier versions and named snapshots. One adds columns to them, and looks for a row without the default.
@@ -92,7 +92,7 @@ Three move amounts among three rows in `READ COMMITTED` blocks. The judge notice
 
 ## At 7491abcc and d9d7895c
 
-By a tester who wrote none of the code, after group commit, the workers' log, local merges, groups of mirrors, upserts and the read index had landed.
+By someone who wrote none of the code, after group commit, the workers' log, local merges, groups of mirrors, upserts and the read index had landed.
 The machine had six to ten times as much work as cores, and the histories' nodes ran with `-XX:TieredStopAtLevel=1`. **No run lost an acknowledged row or gave a wrong answer.** Two faults were found, (c) and (d), and neither was mended in those commits.
 
 The older checks store less than one load a second here, which hardly tries an epoch. So there is a new one, the *dense feed*:
@@ -157,7 +157,7 @@ For the dense feed, the loads are those that were acknowledged.
 
 ## At cf9ddddd and the commits after it
 
-By a tester who wrote none of the code, on eight cores of a machine with three times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.** The second history was not run.
+By someone who wrote none of the code, on eight cores of a machine with three times as much work as cores. **No run lost an acknowledged row or gave a wrong answer.** The second history was not run.
 
 | run | commit | what | seed | seconds | faults | answers | loads stored | verdict |
 |--:|---|---|--:|--:|--:|--:|--:|---|
@@ -297,7 +297,7 @@ Both failures of run 59 are the saved check's. `first` runs that check with the 
 - Seven new spoilings try the edges of both excuses, and are noticed; a file that goes after 302 s passes. Neither excuse was needed in runs 70 and 82, so the watching of files has met only a stand-in process.
 - (c) The second judge excused a retry's 42710 after any swap of its table. P8 does so only if the table is absent or empty. It now demands that too, and so found 21. Runs 60 and 71 still pass.
 
-Another tester judged `first` by reading: it is right, and as strict. Its one slack is that an unrelated query's spill file from the same seconds also gets 310 s. Run 59 stays a failed run.
+An independent review judged `first` by reading: it is right, and as strict. Its one slack is that an unrelated query's spill file from the same seconds also gets 310 s. Run 59 stays a failed run.
 
 ### Waits
 

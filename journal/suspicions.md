@@ -77,7 +77,7 @@ The review left no suspicion. Of what it had not done, or had only seen:
 - NaN, overlaps and stray latitudes through joins, exchanges, aggregates and clusters: [holes](bugs/holes-that-overlap-or-leave-their-shell.md) and [extents](bugs/one-nan-point-empties-a-join.md) were wrong, and are mended.
 - Not tried: more than 8 workers, join indexes that spill, and the time of nearest joins with NULL probes.
 
-## Leads of the testers that were not followed
+## Leads of the independent tests that were not followed
 
 Each was seen once, or only read. They have no test yet.
 

@@ -10,4 +10,4 @@
 
 **Cost** Not measured.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. About 20 aggregates of names that are both a column and the alias of a table, subquery, VALUES or function gave PostgreSQL's answers or its 42803.
+**Attacked** by an independent test, at 9db9cf50. About 20 aggregates of names that are both a column and the alias of a table, subquery, VALUES or function gave PostgreSQL's answers or its 42803.

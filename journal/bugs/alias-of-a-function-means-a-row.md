@@ -13,4 +13,4 @@ read from the enclosing query, and `SELECT *` called it `e`. `(array)[2:3][1]` g
 
 **Cost** As in PostgreSQL, `jsonb_array_elements(x) e` no longer has a column `e.e`, also in the text of an earlier view.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. About 50 uses of a function's alias, with ordinality, column names, outer joins, groups and subqueries, gave PostgreSQL's answers or errors, or needed functions that are lacking; views of 2ac506ec that use e.e or a second subscript fail after the upgrade, as the file says of the first.
+**Attacked** by an independent test, at 9db9cf50. About 50 uses of a function's alias, with ordinality, column names, outer joins, groups and subqueries, gave PostgreSQL's answers or errors, or needed functions that are lacking; views of 2ac506ec that use e.e or a second subscript fail after the upgrade, as the file says of the first.

@@ -2,7 +2,7 @@
 
 **Shown by** `backup --jobs 32`, and an `ALTER TABLE ... ADD COLUMN` just after it began. The table had given out 100 numbers and kept 10 rows. After the restore its next number was 11.
 
-**Found by** the tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Cause.** The controller deleted the counter of every table that the latest version lacked, though the backup's snapshot still had it.
 
@@ -12,4 +12,4 @@
 
 **Cost.** While such a counter waits, the controller reads the retained versions at each trim. That was not measured.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. Dropped, replaced and widened an altered table, and replaced its serial column, while `backup --jobs 32` ran; each restore went on with 101.
+**Attacked** by an independent test, at 0a74dcbe. Dropped, replaced and widened an altered table, and replaced its serial column, while `backup --jobs 32` ran; each restore went on with 101.

@@ -12,4 +12,4 @@
 
 **Cost** Later notices of that request are dropped.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. One large query, five in one request, and 3,000 DROP IF EXISTS each returned 1,024 notices; the heap was not measured.
+**Attacked** by an independent test, at 9db9cf50. One large query, five in one request, and 3,000 DROP IF EXISTS each returned 1,024 notices; the heap was not measured.

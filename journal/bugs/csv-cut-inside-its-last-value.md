@@ -2,7 +2,7 @@
 
 **Shown by** `n,lon,lat\n1,10.25,20.125\n2,11.25,5`, cut from `...,52.125`: `load` exits with 0 and stores `POINT(11.25 5)`. The promise then was that a file that is cut short always fails.
 
-**Found by** the tester of the promises.
+**Found by** an independent test of the promises.
 
 **Cause.** Those bytes are also a whole file, since RFC 4180 lets the last line end be left out. So are those of any file that is cut at a line's end.
 

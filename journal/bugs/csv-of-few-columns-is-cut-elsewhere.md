@@ -1,7 +1,7 @@
 # One bad row chose another separator
 
 **Shown by** `site;Area, ha;note;lon;lat` with decimal commas and one short row: `load` cut the file at its commas, and exited with 0. Sound files of two columns, as `site,kinds (bird;mammal)`, were cut wrongly too.
-Found by the tester of [the fix](csv-with-comma-and-space-is-cut-elsewhere.md) that caused it; no release had the first.
+Found by an independent test of [the fix](csv-with-comma-and-space-is-cut-elsewhere.md) that caused it; no release had the first.
 
 **Cause** The number of rows that fit a mark ranked above the header.
 
@@ -11,4 +11,4 @@ Found by the tester of [the fix](csv-with-comma-and-space-is-cut-elsewhere.md) t
 
 **Cost** It is still a guess, which a `sep=` line overrules. A sound file whose header misleads now mostly fails on its first row.
 
-**Attacked** by a tester who did not write the fix, at e78dc49d. Of 32 small files, loaded by this build and by 2ac506ec, some with a tab beside their commas, or with two spaced marks beside a bare one, were now cut at the wrong mark with exit code 0 ([since mended](csv-with-a-stray-tab-is-cut-there.md)).
+**Attacked** by an independent test, at e78dc49d. Of 32 small files, loaded by this build and by 2ac506ec, some with a tab beside their commas, or with two spaced marks beside a bare one, were now cut at the wrong mark with exit code 0 ([since mended](csv-with-a-stray-tab-is-cut-there.md)).

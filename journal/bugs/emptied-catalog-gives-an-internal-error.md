@@ -1,7 +1,7 @@
 # An emptied catalog gave a load an internal error
 
 **Shown by** the episode `catalog_goes_back` of `faults/check`, once, with seed 8111 on starved cores. All coordinators returned with empty disks under a running gateway.
-Before that stopped, a load in flight got XX000, and two statements 28000, as if their user had been dropped. Found by the tester of the promises.
+Before that stopped, a load in flight got XX000, and two statements 28000, as if their user had been dropped. Found by an independent test of the promises.
 
 **Cause** `QuorumWriter` took for granted that a worker which reports is a member. And, by reading, `UserStore` copied the users of whatever catalog answered.
 
@@ -11,4 +11,4 @@ Before that stopped, a load in flight got XX000, and two statements 28000, as if
 
 **Cost** One more read of the catalog whenever the users change; not measured.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. Older and emptied coordinators under running gateways gave only 58000 or a lost connection, and after a forced recovery loads and changes of users worked, but no run is known to have reached the moment that the fix guards.
+**Attacked** by an independent test, at 5926286a. Older and emptied coordinators under running gateways gave only 58000 or a lost connection, and after a forced recovery loads and changes of users worked, but no run is known to have reached the moment that the fix guards.

@@ -2,7 +2,7 @@
 
 **Shown by** `load-pairs-unrelated-coordinates`: of three rows under that header, two were stored.
 
-**Found by** the tester of clients.
+**Found by** an independent test of clients.
 
 **Cause.** The header was passed over as a blank line, and the first row taken for it.
 
@@ -14,4 +14,4 @@
 
 The same script shows a GBIF file that pandas has saved again, whose quotes stay in the values. GBIF itself writes such marks as data, so the bytes do not tell; [files.md](../../docs/files.md) now gives the rule, and the way round it.
 
-**Attacked** by a tester who did not write the fix, at 12a2db0a. Files with an empty or blank name in quotes after a byte order mark, blank lines, CRLF or bare CR kept all their rows. A line of one tab before a header with commas fails the load, as it did at 0e6dd529.
+**Attacked** by an independent test, at 12a2db0a. Files with an empty or blank name in quotes after a byte order mark, blank lines, CRLF or bare CR kept all their rows. A line of one tab before a header with commas fails the load, as it did at 0e6dd529.

@@ -1,6 +1,6 @@
 # A GeoJSON sequence, an empty label, and COPY's end marker
 
-**Shown by** three commands that exited with 0. Found by the tester of clients.
+**Shown by** three commands that exited with 0. Found by an independent test of clients.
 
 | command | what happened | cause | fix |
 |---|---|---|---|
@@ -12,4 +12,4 @@
 
 **Cost.** None that is known.
 
-**Attacked** by a tester who did not write the fix, at e8c06345. GDAL's sequence of 20,000 features loaded exactly, also gzipped with two writers, a record cut in its middle failed, and `\.` was quoted; an empty label is refused, though with exit code 1 rather than 2.
+**Attacked** by an independent test, at e8c06345. GDAL's sequence of 20,000 features loaded exactly, also gzipped with two writers, a record cut in its middle failed, and `\.` was quoted; an empty label is refused, though with exit code 1 rather than 2.

@@ -36,4 +36,4 @@ Someone else then compared 5,000 more, of polygons and collections. Of the 4,725
 `ShapeSweepTest` showed that a triangle shrunk by its inner radius now left a speck, so vertices that all but coincide are merged (`aTriangleThatShrinksToAPointIsEmpty`).
 Where a turned polygon shrinks exactly to a line, rounding decides whether a sliver of no area is left, in PostGIS too: of 294 buffers chosen for that, 7 had differed in their number of parts, and now 16, with equal areas.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Of about 2,600 buffers in up to twelve styles (closed lines, holes, collections, buffers of buffers, geography, distances from 1e-14 to 1e12), some 40 differed, and those that were examined were holes or middles that PostGIS loses, distances at the limit of precision, and one shrunk buffer at coordinates of 2e7 that was 0.3% off; 98 of 599 offset curves of jagged lines differed, the four that were examined at tight turns and as in 2ac506ec.
+**Attacked** by an independent test, at 9db9cf50. Of about 2,600 buffers in up to twelve styles (closed lines, holes, collections, buffers of buffers, geography, distances from 1e-14 to 1e12), some 40 differed, and those that were examined were holes or middles that PostGIS loses, distances at the limit of precision, and one shrunk buffer at coordinates of 2e7 that was 0.3% off; 98 of 599 offset curves of jagged lines differed, the four that were examined at tight turns and as in 2ac506ec.

@@ -1,6 +1,6 @@
 # Grouping keys that are spelt in two ways
 
-**Shown by** `grouping-keys-that-are-spelt-twice`, found by the tester of the fixes. With `n` a `numeric(6,2)` and `vc` a `varchar(5)`:
+**Shown by** `grouping-keys-that-are-spelt-twice`, found by an independent test of the fixes. With `n` a `numeric(6,2)` and `vc` a `varchar(5)`:
 - one key here and two in PostgreSQL: `coalesce(n, n)` and its cast to `numeric`; `s` and `s COLLATE "C"`; beside a primary key, `s COLLATE "default"` and `s`;
 - two here and one there: `vc::varchar` and `vc::varchar(5)::varchar`; over a `UNION ALL`, `vc` and `vc::varchar(5)`; `percentile_cont(p)` and `ROLLUP (p::float8)`.
 
@@ -13,9 +13,9 @@ Refused with 0A000 are: a key both with and without `COLLATE "C"`; beside a prim
 
 **Cost** Those refusals. Time was not measured.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. Of 34 groupings beside PostGIS, one is still wrong, as before (`s COLLATE "C"` with `ROLLUP (s COLLATE "POSIX")`), and one right answer is now refused (`percentile_cont(0.5)` with `ROLLUP (0.5::float8)`).
+**Attacked** by an independent test, at 5926286a. Of 34 groupings beside PostGIS, one is still wrong, as before (`s COLLATE "C"` with `ROLLUP (s COLLATE "POSIX")`), and one right answer is now refused (`percentile_cont(0.5)` with `ROLLUP (0.5::float8)`).
 
 **Second fix** `CollatedKeys` compares which collations each key names, and where, casts apart. It refuses two keys that differ only in that, and an output that differs so from a key, as `s || 'x'` does from `s COLLATE "C" || 'x'`.
 A `COLLATE` around a whole key, as in `ROLLUP (s) ORDER BY s COLLATE "C"`, is still answered. Three more statements of `refusesWhatItMightAnswerOtherwise` show it.
 
-**Attacked** by a tester who did not write the fix, at 12a2db0a. About 25 statements with ROLLUP, CUBE or GROUPING SETS and COLLATE "C" in keys, outputs, HAVING, ORDER BY, windows and subqueries were run beside PostgreSQL and 0e6dd529. None had become wrong or refused.
+**Attacked** by an independent test, at 12a2db0a. About 25 statements with ROLLUP, CUBE or GROUPING SETS and COLLATE "C" in keys, outputs, HAVING, ORDER BY, windows and subqueries were run beside PostgreSQL and 0e6dd529. None had become wrong or refused.

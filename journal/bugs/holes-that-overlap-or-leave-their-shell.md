@@ -24,4 +24,4 @@ an inner join 0.5 for 0.4, and a window as long. Summing up the parts anew in th
 
 **Attacked.** Holes that overlap, nest or cross the shell held PostGIS's points, in joins and row by row. Distances to the first and last kind differ from PostGIS's: here they are to the shell without its holes, as the documents say.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Stray holes that 0.1 and 2ac506ec stored were found after the upgrade, appends, deletes and splits (from 2ac506ec also after a rebalance, a kill of all nodes and a copy), and 151 random joins from sorted rows or VALUES to shapes across the antimeridian and the pole, also in a writing transaction, had PostGIS's rows.
+**Attacked** by an independent test, at 9db9cf50. Stray holes that 0.1 and 2ac506ec stored were found after the upgrade, appends, deletes and splits (from 2ac506ec also after a rebalance, a kill of all nodes and a copy), and 151 random joins from sorted rows or VALUES to shapes across the antimeridian and the pole, also in a writing transaction, had PostGIS's rows.

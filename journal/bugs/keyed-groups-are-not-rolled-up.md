@@ -11,9 +11,9 @@ The author found by trying that the table's whole row would then lose such a col
 
 **Cost** That refusal. Time was not measured.
 
-**Attacked.** The tester of the fixes found `rollup-by-a-cast-that-drops-a-modifier`: `ROLLUP (n::numeric)` of a `numeric(6,2)` was not NULL in the total, since `AggregateTranslator` took that cast for idle. It now compares the modifiers.
+**Attacked.** An independent test of the fixes found `rollup-by-a-cast-that-drops-a-modifier`: `ROLLUP (n::numeric)` of a `numeric(6,2)` was not NULL in the total, since `AggregateTranslator` took that cast for idle. It now compares the modifiers.
 The column of an idle cast got 42803, and now joins that cast's sets. `ROLLUP (s COLLATE "C")` beside a primary key rolled up `s` too, and is refused. The tests are in the same two places.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Plain keys and expressions held in about 45 written and several hundred random groupings, but a key that is a cast dropping a modifier, or has COLLATE, is rolled up wrongly, and ROLLUP (k::int) with k selected gets 42803 (`rollup-by-a-cast-that-drops-a-modifier`; see above).
+**Attacked** by an independent test, at 9db9cf50. Plain keys and expressions held in about 45 written and several hundred random groupings, but a key that is a cast dropping a modifier, or has COLLATE, is rolled up wrongly, and ROLLUP (k::int) with k selected gets 42803 (`rollup-by-a-cast-that-drops-a-modifier`; see above).
 
-**Attacked** by a tester who did not write the fix, at 49aeada9. Of 509 random grouping sets with casts and COLLATE that PostgreSQL answers, 12 were answered otherwise and 10 got a false 42803; the wrong ones spell one key in two ways (`grouping-keys-that-are-spelt-twice`).
+**Attacked** by an independent test, at 49aeada9. Of 509 random grouping sets with casts and COLLATE that PostgreSQL answers, 12 were answered otherwise and 10 got a false 42803; the wrong ones spell one key in two ways (`grouping-keys-that-are-spelt-twice`).

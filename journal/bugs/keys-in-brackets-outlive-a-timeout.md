@@ -13,4 +13,4 @@ A unique index that names a column 100,000 times took 9 s under one of 1 s. And 
 
 **Cost** A key counts once for each set that names it. Speed: not measured.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Twelve huge statements (ROW, PARTITION BY, DISTINCT ON, GROUPING, sets, percentiles, nested BETWEEN) and intervals of 16,000 digits all ended within a second under a timeout of 0.5 s.
+**Attacked** by an independent test, at 9db9cf50. Twelve huge statements (ROW, PARTITION BY, DISTINCT ON, GROUPING, sets, percentiles, nested BETWEEN) and intervals of 16,000 digits all ended within a second under a timeout of 0.5 s.

@@ -20,21 +20,21 @@ A digest of each such load's rows, taken at the upgrade, was not built. It would
 
 **Cost** A new optional field in a user's entry. A retry under such a label stores its rows for a moment and runs queries, at worst over the ids of every table; not measured. A true retry that computes other values, as `SET n = n + 1` does, now gets 55000, and so does one whose table has been emptied since.
 
-**Attacked.** The tester of the refusal found that it also hit a staging table which the load itself empties. That one is exempt now.
-Another tester then sent other rows through such a table, which had taken the load's id. So a load that leaves a table empty must now find all its rows in its other tables. The same tester sent the first table its old row, and replaced the second by other rows.
+**Attacked.** An independent test of the refusal found that it also hit a staging table which the load itself empties. That one is exempt now.
+Another independent test then sent other rows through such a table, which had taken the load's id. So a load that leaves a table empty must now find all its rows in its other tables. The same test sent the first table its old row, and replaced the second by other rows.
 That is refused now if the second table has lost rows only once, and the load truncates it: for a retry, that was its own first attempt, so all its rows must be there.
 Otherwise it stays open. A part does not say which load made it, and the next ids may be those of a concurrent load that replaced the rows, so to compare them would refuse true retries.
 What remains has a test that is marked as a known bug, in `EarlierLabelsTest`.
 Someone else found that another `UPDATE` still passed, since the first one's tombstones had taken the load's id. The next id is looked at too now, and a load that changes only some rows must find its results stored.
 That was tried again on a real 0.1, with 17 true retries of all kinds: those succeeded, and of 14 other loads only one passed, whose table had been rewritten by `ALTER TABLE`.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. Across a real upgrade from 0.1, other rows for an emptied table were refused in all seven ways tried, but a true retry now gets 55000 if only a staging table of its load is empty (`retry-of-0.1-fails-on-an-empty-staging-table`, since mended).
+**Attacked** by an independent test, at f42ae11e. Across a real upgrade from 0.1, other rows for an emptied table were refused in all seven ways tried, but a true retry now gets 55000 if only a staging table of its load is empty (`retry-of-0.1-fails-on-an-empty-staging-table`, since mended).
 
-**Attacked** by a tester who did not write the fix, at 49aeada9. Of 42 retries and other loads through a staging table after a real upgrade, other rows were acknowledged and not stored wherever the load replaces its second table, though the first load's rows were intact (`staged-load-of-0.1-swallows-other-rows`).
+**Attacked** by an independent test, at 49aeada9. Of 42 retries and other loads through a staging table after a real upgrade, other rows were acknowledged and not stored wherever the load replaces its second table, though the first load's rows were intact (`staged-load-of-0.1-swallows-other-rows`).
 
-**Attacked** by a tester who did not write the fix, at 5926286a. After 13 histories of truncating loads on a real 0.1, every true retry succeeded; other rows are now refused in three, and still acknowledged in the ten whose table had lost rows since, as the README says.
+**Attacked** by an independent test, at 5926286a. After 13 histories of truncating loads on a real 0.1, every true retry succeeded; other rows are now refused in three, and still acknowledged in the ten whose table had lost rows since, as the README says.
 
-**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Of 13 staged loads on a real 0.1, the nine with a lasting, emptied staging table refused other rows (and two of them their true retries), but other rows still passed through a staging table that is temporary or that the load drops.
+**Attacked** by an independent test, at e78dc49d, before the last mends. Of 13 staged loads on a real 0.1, the nine with a lasting, emptied staging table refused other rows (and two of them their true retries), but other rows still passed through a staging table that is temporary or that the load drops.
 
 **Narrowed again.** A load of several tables must now find all its rows in each that it replaces, whatever that has lost before (`soIsOneThatHadLostRowsBefore`). That costs its true retry a 55000, once such a table has been replaced again.
 
@@ -45,4 +45,4 @@ One can only choose which promise to break. To refuse loses no rows, but `faults
 **Refusing was tried.** `StoredEffects` then acknowledges a load only if it finds all its rows, and is shorter for it. In the upgrade of `faults/check --seed 4401`, on five workers, all 16 other loads were refused that were sent under earlier labels, but so were 15 of 18 true retries.
 The check had to be changed to allow that, and so was no longer as strict about retries.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. Sent eight loads of two tables again after an upgrade from a real 0.1, with the same and with other rows. Two that 0e6dd529 had acknowledged with other rows are now refused, and their true retries too; other rows still passed only where they are appended to a second table that has lost rows, as the README says.
+**Attacked** by an independent test, at 0a74dcbe. Sent eight loads of two tables again after an upgrade from a real 0.1, with the same and with other rows. Two that 0e6dd529 had acknowledged with other rows are now refused, and their true retries too; other rows still passed only where they are appended to a second table that has lost rows, as the README says.

@@ -1,6 +1,6 @@
 # The last healthy replica was not asked
 
-**Shown by** `last-replica-is-not-asked`: two workers were killed in turn under one task, and after 30 s the query failed with 53000. Found by the tester of the admitted limits; it was a known issue.
+**Shown by** `last-replica-is-not-asked`: two workers were killed in turn under one task, and after 30 s the query failed with 53000. Found by an independent test of the admitted limits; it was a known issue.
 
 **Cause.** `CrashLimit` keeps a task under which two workers died off a tile's last replica, in case the task is what kills them. No rule can tell that from bad luck: to every survivor, two calls that had begun broke.
 A trial build that simply went on lost all three workers to an imitated query of death.
@@ -23,4 +23,4 @@ No process was left, and after each query that only read, the worker's segments 
 
 **Cost.** Such a query still waits 30 s first. In the sandbox it has an eighth of the heap, so what cannot spill may get 53200. With the least heap, 128 MiB, its process took up to 250 MB beside the worker's. Where a whole container is killed when one of its processes has no memory, leave room for that. Each task sends one more small packet; not measured. Protocol: the call `query/RunTaskInSandbox`.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. Two workers were killed under six concurrent statements on a table with deleted rows: the scan, spatial join and grouped self-join that reached a sandbox answered rightly, and an INSERT ... SELECT got the 58000 that one replica calls for; but a last replica that is paused just then gets the task with no sandbox ([what became of it](suspect-last-replica-gets-no-sandbox.md)).
+**Attacked** by an independent test, at f42ae11e. Two workers were killed under six concurrent statements on a table with deleted rows: the scan, spatial join and grouped self-join that reached a sandbox answered rightly, and an INSERT ... SELECT got the 58000 that one replica calls for; but a last replica that is paused just then gets the task with no sandbox ([what became of it](suspect-last-replica-gets-no-sandbox.md)).

@@ -19,8 +19,8 @@ The parser leaves `COLLATE "C"` out of the tree, so `SelectNames` puts a mark ar
 **Cost** `COLLATE "default"` now makes an expression, as in PostgreSQL, so `ORDER BY` cannot put it after an output's alias. Planning time was not measured.
 The catalog's columns have a new field. A table that an earlier build made does not have it, and sees Unicode's letters as before.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Upper, lower and ILIKE of expressions with relname were PostgreSQL's, but current_user and current_schema do not count as names (that was before the fix above was widened).
+**Attacked** by an independent test, at 9db9cf50. Upper, lower and ILIKE of expressions with relname were PostgreSQL's, but current_user and current_schema do not count as names (that was before the fix above was widened).
 
-**Attacked** by a tester who did not write the fix, at e8c06345. Over 60 further sources of text in four uses, and 22 statements, saw letters as PostgreSQL does or were refused, but for the elements of a `name[]`, which is documented to be a `text[]`.
+**Attacked** by an independent test, at e8c06345. Over 60 further sources of text in four uses, and 22 statements, saw letters as PostgreSQL does or were refused, but for the elements of a `name[]`, which is documented to be a `text[]`.
 
-**Attacked** by a tester who did not write the fix, at 12a2db0a. About 100 statements, an upgrade from 0e6dd529 with six labelled retries, a backup and restore, `system.append` and `load --writers` showed no regression. A materialised view of an earlier build stays without the collation after a refresh, and `CREATE OR REPLACE VIEW` may change a column's, which PostgreSQL refuses.
+**Attacked** by an independent test, at 12a2db0a. About 100 statements, an upgrade from 0e6dd529 with six labelled retries, a backup and restore, `system.append` and `load --writers` showed no regression. A materialised view of an earlier build stays without the collation after a refresh, and `CREATE OR REPLACE VIEW` may change a column's, which PostgreSQL refuses.

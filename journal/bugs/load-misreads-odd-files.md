@@ -25,4 +25,4 @@ Refused, though documented: a quoted name with more of another separator than th
 
 **Cost** A last row without a line end, whose last value is bad and looks like the start of a number or a time, fails the load instead of being set aside. Speed: not measured.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Of about 40 files, Parquet's spatial types, FlatGeobuf's collections and second spatial columns were read as meant, but a header with ", " and one semicolon, or with a comma and a tab, is now cut at the wrong mark, and cuts in a uuid, JSON or second geometry pass with --rejects ([what became of it](csv-with-comma-and-space-is-cut-elsewhere.md)).
+**Attacked** by an independent test, at 9db9cf50. Of about 40 files, Parquet's spatial types, FlatGeobuf's collections and second spatial columns were read as meant, but a header with ", " and one semicolon, or with a comma and a tab, is now cut at the wrong mark, and cuts in a uuid, JSON or second geometry pass with --rejects ([what became of it](csv-with-comma-and-space-is-cut-elsewhere.md)).

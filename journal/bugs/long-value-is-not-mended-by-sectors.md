@@ -1,6 +1,6 @@
 # A long value that every replica had damaged was not salvaged
 
-**Shown by** `long-value-is-not-mended-by-sectors`: three equal files with one bad sector each, all different, but all in one polygon of 4,000 points. The table stayed at 58000. Found by the tester of [the checksums of sectors](two-bad-copies-cannot-vote.md).
+**Shown by** `long-value-is-not-mended-by-sectors`: three equal files with one bad sector each, all different, but all in one polygon of 4,000 points. The table stayed at 58000. Found by an independent test of [the checksums of sectors](two-bad-copies-cannot-vote.md).
 
 **Cause.** A salvage took a value only from a file in which all its sectors were sound, and its votes were by whole values too.
 
@@ -13,4 +13,4 @@ Where no checksum vouches for a byte, three copies vote byte by byte, on a block
 
 **Limits.** Between unequal files, when all three replicas of one value are damaged: a file that has lost where the value begins gives none of its sectors, a fragment's header of 18 bytes must be whole in one file, and fragments get no vote by bytes.
 
-**Attacked** by a tester who did not write the fix, at 49aeada9. Giants, long shapes and long texts with bad sectors and flipped bits in every replica all came back whole (equal files, also with one gone; unequal files with 3 and 12 faults each), and with 70 faults a file the tables still gave 58000 after two minutes, but never a wrong answer.
+**Attacked** by an independent test, at 49aeada9. Giants, long shapes and long texts with bad sectors and flipped bits in every replica all came back whole (equal files, also with one gone; unequal files with 3 and 12 faults each), and with 70 faults a file the tables still gave 58000 after two minutes, but never a wrong answer.

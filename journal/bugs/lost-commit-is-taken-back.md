@@ -11,4 +11,4 @@ But that leader's log names them, so a recovery forced from it alone would have 
 
 **Cost.** Those parts stay a little longer, or until a coordinator that is away is back.
 
-**Attacked** by a tester who did not write the fix, at e78dc49d. Nine writers, three of them in conflict, ran while ZooKeeper's leader was paused or killed six times; all 715 acknowledged loads were whole, all 156 refused ones absent, and a `DROP` freed every segment, but no commit is known to have been lost and then refused, and no recovery was forced.
+**Attacked** by an independent test, at e78dc49d. Nine writers, three of them in conflict, ran while ZooKeeper's leader was paused or killed six times; all 715 acknowledged loads were whole, all 156 refused ones absent, and a `DROP` freed every segment, but no commit is known to have been lost and then refused, and no recovery was forced.

@@ -1,6 +1,6 @@
 # Others could use a temporary table, and it outlived its gateway
 
-**Shown by** `others-use-a-temporary-table`, found by the tester of the promises. `pg_class` listed another session's table as `pg_temp_..._mine`. A reader could read it, even an administrator's copy of
+**Shown by** `others-use-a-temporary-table`, found by an independent test of the promises. `pg_class` listed another session's table as `pg_temp_..._mine`. A reader could read it, even an administrator's copy of
 `system.definitions`, and a loader could change it. After its gateway was killed, it stayed for good.
 
 **Cause** A session hid only the prefix of its own tables, and nothing told whose a prefix was.
@@ -14,4 +14,4 @@ The author found by reading that `DISCARD ALL` succeeded when it could not drop 
 **Cost** Each gateway reads the catalog's head every 5 s; not measured. A session loses its temporary tables if its gateway is cut off from the catalog for an hour.
 Until a dead gateway's temporary view is swept up, the table that it reads can be dropped only with `CASCADE`, or [after that view](temporary-table-on-a-lost-tile-stops-all-loads.md).
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. Another session reached the table through none of 18 statements and none of the catalogs, but nor can an administrator drop it any more, so one on a tile that is gone for good stops all loads ([what became of it](temporary-table-on-a-lost-tile-stops-all-loads.md)).
+**Attacked** by an independent test, at f42ae11e. Another session reached the table through none of 18 statements and none of the catalogs, but nor can an administrator drop it any more, so one on a tile that is gone for good stops all loads ([what became of it](temporary-table-on-a-lost-tile-stops-all-loads.md)).

@@ -1,6 +1,6 @@
 # A table hid spatial_ref_sys
 
-**Shown by** `CREATE TABLE IF NOT EXISTS spatial_ref_sys (...)`, which PostGIS skips. Here every session and view then read the empty table, and `ogr2ogr` exported without the reference system. Likewise `geometry_columns`. Found by the tester of definitions.
+**Shown by** `CREATE TABLE IF NOT EXISTS spatial_ref_sys (...)`, which PostGIS skips. Here every session and view then read the empty table, and `ogr2ogr` exported without the reference system. Likewise `geometry_columns`. Found by an independent test of definitions.
 
 **Cause** `DdlStatements.isFree` asked only the stored tables, which win the lookup.
 
@@ -10,4 +10,4 @@
 
 **Cost** A script that creates one without `IF NOT EXISTS` fails, as in PostGIS.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. Six ways to take such a name were refused or skipped, and a table, a view and a materialised view of 2ac506ec with these names survived an upgrade and a restore, though `CREATE OR REPLACE` of that old view now gets 42P07.
+**Attacked** by an independent test, at 5926286a. Six ways to take such a name were refused or skipped, and a table, a view and a materialised view of 2ac506ec with these names survived an upgrade and a restore, though `CREATE OR REPLACE` of that old view now gets 42P07.

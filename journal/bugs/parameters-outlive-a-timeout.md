@@ -11,4 +11,4 @@ And a binary `time` of -1 microsecond, or of more than a day, was silently taken
 
 **Cost** A Bind message with parameters registers with the watchdog once; not measured.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Huge text and binary parameters stopped within 0.7 s under a timeout of 0.5 s, and at once on a cancel, aborting their transaction; no stale timeout or cancel hit a later Bind, and binary times, also in arrays, were refused just beyond both ends of the day.
+**Attacked** by an independent test, at 9db9cf50. Huge text and binary parameters stopped within 0.7 s under a timeout of 0.5 s, and at once on a cancel, aborting their transaction; no stale timeout or cancel hit a later Bind, and binary times, also in arrays, were refused just beyond both ends of the day.

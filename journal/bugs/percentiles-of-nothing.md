@@ -14,8 +14,8 @@
 
 **Cost** That refusal, and one more count in each group. Time was not measured.
 
-**Attacked.** The tester of the fixes found that a key which is a subquery's constant escaped the refusal, and that `k` was refused beside `ROLLUP (k + 1)`. The check now looks for the keys themselves in the fraction.
+**Attacked.** An independent test of the fixes found that a key which is a subquery's constant escaped the refusal, and that `k` was refused beside `ROLLUP (k + 1)`. The check now looks for the keys themselves in the fraction.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. About 35 percentiles with arrays, filters, empty groups and correlated fractions held, except that a subquery's constant as a rolled-up fraction still has a value in the total, and GROUP BY k, ROLLUP (k + 1) is needlessly refused ([what became of it](keyed-groups-are-not-rolled-up.md)).
+**Attacked** by an independent test, at 9db9cf50. About 35 percentiles with arrays, filters, empty groups and correlated fractions held, except that a subquery's constant as a rolled-up fraction still has a value in the total, and GROUP BY k, ROLLUP (k + 1) is needlessly refused ([what became of it](keyed-groups-are-not-rolled-up.md)).
 
-**Attacked** by a tester who did not write the fix, at 49aeada9. Nine fractions made of rolled-up keys were tried; eight were right or refused, and `percentile_cont(p) ... ROLLUP (p::float8)` has a value in the total (`grouping-keys-that-are-spelt-twice`).
+**Attacked** by an independent test, at 49aeada9. Nine fractions made of rolled-up keys were tried; eight were right or refused, and `percentile_cont(p) ... ROLLUP (p::float8)` has a value in the total (`grouping-keys-that-are-spelt-twice`).

@@ -1,6 +1,6 @@
 # QGIS lost edits with an identity `ALWAYS`
 
-**Shown by** the tester of clients, with QGIS in a transaction group and a key `GENERATED ALWAYS AS IDENTITY` that was evaluated or typed in.
+**Shown by** an independent test of clients, with QGIS in a transaction group and a key `GENERATED ALWAYS AS IDENTITY` that was evaluated or typed in.
 A feature was changed, adding one failed, and saving reported success. The change was not stored.
 
 **Cause** QGIS sends `INSERT ... OVERRIDING SYSTEM VALUE`, which was refused, and the transaction went with it.
@@ -11,4 +11,4 @@ A feature was changed, adding one failed, and saving reported success. The chang
 
 **Cost** No format changes. Speed: not measured.
 
-**Attacked** by a tester who did not write the fix, at 8d1830c9. Sent `OVERRIDING SYSTEM VALUE` with lists, queries, `WITH` and `RETURNING`, under a label and from two sessions; keys stayed unique, the counter moved on, and plain inserts and alterations worked. QGIS itself was not run.
+**Attacked** by an independent test, at 8d1830c9. Sent `OVERRIDING SYSTEM VALUE` with lists, queries, `WITH` and `RETURNING`, under a label and from two sessions; keys stayed unique, the counter moved on, and plain inserts and alterations worked. QGIS itself was not run.

@@ -1,7 +1,7 @@
 # QGIS showed a layer as empty
 
-**Shown by** a table with a boolean or an array column, which QGIS showed without features and saved as an empty file; and by selecting with a rectangle, which found nothing. Found by the tester of clients.
-The tester and the author then both found the same for lines that are simplified on the server.
+**Shown by** a table with a boolean or an array column, which QGIS showed without features and saved as an empty file; and by selecting with a rectangle, which found nothing. Found by an independent test of clients.
+That test and the author then both found the same for lines that are simplified on the server.
 
 **Cause** QGIS reads with `boolout`, `array_out`, `ST_CurveToLine` and `ST_RemoveRepeatedPoints` with a tolerance. Those were refused, and QGIS only logs the errors of its cursor.
 
@@ -13,4 +13,4 @@ A filter with a multiplication emptied a table without a key too: its star was t
 
 **Cost** None known.
 
-**Attacked** by a tester who did not write the fix, at e8c06345. QGIS read 33 types, 12 kinds of shape column, 15 view, query and table layers and 45 filters as on PostGIS, and 1,500 random ST_RemoveRepeatedPoints agreed; nothing was found.
+**Attacked** by an independent test, at e8c06345. QGIS read 33 types, 12 kinds of shape column, 15 view, query and table layers and 45 filters as on PostGIS, and 1,500 random ST_RemoveRepeatedPoints agreed; nothing was found.

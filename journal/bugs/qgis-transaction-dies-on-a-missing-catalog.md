@@ -1,6 +1,6 @@
 # A refused read took the edits of QGIS and GDAL with it
 
-**Shown by** `qgis-transaction-dies-on-a-missing-catalog` and `gdal-edits-die-with-a-refused-read`: change a feature, do one of the things below, and save or close. The edit was gone. Found by the tester of clients;
+**Shown by** `qgis-transaction-dies-on-a-missing-catalog` and `gdal-edits-die-with-a-refused-read`: change a feature, do one of the things below, and save or close. The edit was gone. Found by an independent test of clients;
 the rows marked * by the author, who ran 226 such scenes with QGIS 3.22 and GDAL 3.6 beside PostGIS.
 
 **Cause** Both read inside the transaction that holds their edits, and go on if the read fails.
@@ -24,4 +24,4 @@ For those two, QGIS's `commitChanges()` returned true and its transaction group 
 **Cost** A cursor of `DECLARE` without `NO SCROLL` holds up to 16 MiB more at the gateway, while its user keeps less than a quarter of what is allowed.
 `pg_stats` and `ST_EstimatedExtent` stay so after `ANALYZE`, where PostGIS has estimates. Speed: not measured.
 
-**Attacked** by a tester who did not write the fix, at 9072ce14. Some 1,000 random moves of 40 cursors, with and without HOLD, gave PostgreSQL's rows and tags. `make_time` differs only by refusing seconds that would round into range; QGIS itself was not run.
+**Attacked** by an independent test, at 9072ce14. Some 1,000 random moves of 40 cursors, with and without HOLD, gave PostgreSQL's rows and tags. `make_time` differs only by refusing seconds that would round into range; QGIS itself was not run.

@@ -1,6 +1,6 @@
 # With transaction groups, QGIS lost its edits
 
-**Shown by** `qgis-transaction-loses-its-edits`: edit a feature, redraw and save. QGIS reported success, and the edit was gone. A second edit was stored even if it was discarded. Found by the tester of clients.
+**Shown by** `qgis-transaction-loses-its-edits`: edit a feature, redraw and save. QGIS reported success, and the edit was gone. A second edit was stored even if it was discarded. Found by an independent test of clients.
 
 **Cause** In a transaction QGIS reads by cursors `WITH HOLD`, which were refused after a write. It answers a failed read with `ROLLBACK`, only logs that, and goes on outside any block. Its last `COMMIT` got a warning.
 
@@ -12,4 +12,4 @@ To answer that read from the older snapshot lost: it would be stale, and the com
 
 **Cost** The gateway keeps about 16 MiB of such a cursor at most, and a `FETCH` of more gets 53200. Those two errors, which PostgreSQL does not make. QGIS's `commitChanges()` returns true even if its `COMMIT` fails; the error is in its log.
 
-**Attacked** by a tester who did not write the fix, at 12a2db0a. Ten scripts of cursors WITH HOLD, with later writes, savepoints, rollbacks, a dropped table, a failing value and REPEATABLE READ, gave PostgreSQL's results. A cursor of 57 MB did not cost its commit, and failed with the documented error; QGIS itself was not run.
+**Attacked** by an independent test, at 12a2db0a. Ten scripts of cursors WITH HOLD, with later writes, savepoints, rollbacks, a dropped table, a failing value and REPEATABLE READ, gave PostgreSQL's results. A cursor of 57 MB did not cost its commit, and failed with the documented error; QGIS itself was not run.

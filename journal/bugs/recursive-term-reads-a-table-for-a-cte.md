@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Ten recursions with an inner WITH that hides a table, in brackets, in subqueries and qualified, gave PostgreSQL's rows or an error (0A000, once 42P19), and never the table's.
+**Attacked** by an independent test, at 9db9cf50. Ten recursions with an inner WITH that hides a table, in brackets, in subqueries and qualified, gave PostgreSQL's rows or an error (0A000, once 42P19), and never the table's.

@@ -15,4 +15,4 @@
 **Attacked.** Someone who did not write the fix tried frames of days across the changes in New York and Lord Howe, and pgJDBC in nine zones: all as in PostgreSQL. A third refusal was `TZ` in `to_char`, which had worked for such a client while its zone
 was ignored. `ZoneAbbreviations` now has the database's names (`SmallAnswersTest.aZoneHasItsAbbreviation`). At 701 instants they were PostgreSQL's in 553 zones. Fixed offsets are still refused, GMT is shown as UTC, and Tijuana's past is that of Java's rules.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. TZ and tz of instants, dates and timestamps from 1800 to 2100 in London, Dublin and a New York written in lower case were PostgreSQL's.
+**Attacked** by an independent test, at 9db9cf50. TZ and tz of instants, dates and timestamps from 1800 to 2100 in London, Dublin and a New York written in lower case were PostgreSQL's.

@@ -21,4 +21,4 @@ column that `CREATE TABLE AS` made from one is text, and no longer joined with a
 Another made 12 views and 2 materialised views of such values on 2ac506ec, and read them after an upgrade and from a backup of each build. Three that use a `regclass` as text, which PostgreSQL rejects, now fail, and `min` of one
 gives PostgreSQL's number. A restore names the three and leaves them out. From the earlier backup, which records no types, it also leaves out two views that use such a view's column as text. No table is affected. That is [mended](earlier-views-after-this-release.md).
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. One join of a text that names no relation with an oid was refused (0A000), where PostgreSQL fails too; nothing else was tried.
+**Attacked** by an independent test, at 9db9cf50. One join of a text that names no relation with an oid was refused (0A000), where PostgreSQL fails too; nothing else was tried.

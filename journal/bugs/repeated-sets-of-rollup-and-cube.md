@@ -21,4 +21,4 @@ A second attack found that the fix also merged two columns of a subquery that ar
 totals. Calcite adds no projection where the keys are just the input's columns, so the subquery's was taken for it. `GroupingSets.computesKeys` tells them apart, and `scopes.sql` has the cases.
 `GROUPING()` as a column of a set operation was refused, and now works.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. 1,451 random groupings over subqueries with like columns, joins and unions had PostgreSQL's rows (four only once PostgreSQL was kept from flattening the subquery); ROLLUP (vc, vc::varchar) of a varchar(5) shows a value for its total's NULL, which 2ac506ec did not ([what became of it](keyed-groups-are-not-rolled-up.md)).
+**Attacked** by an independent test, at 9db9cf50. 1,451 random groupings over subqueries with like columns, joins and unions had PostgreSQL's rows (four only once PostgreSQL was kept from flattening the subquery); ROLLUP (vc, vc::varchar) of a varchar(5) shows a value for its total's NULL, which 2ac506ec did not ([what became of it](keyed-groups-are-not-rolled-up.md)).

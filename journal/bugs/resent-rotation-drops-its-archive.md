@@ -1,7 +1,7 @@
 # A rotation of tables that was sent again dropped its archive
 
 **Shown by** `SET label; DROP TABLE IF EXISTS s; ALTER TABLE a RENAME TO s; CREATE TABLE a AS ...; DROP TABLE IF EXISTS old; ALTER TABLE s RENAME TO old`, sent twice: `old` was dropped with its rows, and only then did the script fail.
-Found by the tester of [the fix for resent scripts](resent-script-carries-out-its-later-drop.md).
+Found by an independent test of [the fix for resent scripts](resent-script-carries-out-its-later-drop.md).
 
 **Cause** The renaming was passed over, but nothing noticed that the table which it had left was gone, and so that the script had run further.
 
@@ -13,4 +13,4 @@ Found by the tester of [the fix for resent scripts](resent-script-carries-out-it
 
 A script that begins with its load, and goes on to drop other tables, still drops them again. Those steps have no label, and do what they would do without one.
 
-**Attacked** by a tester who did not write the fix, at e78dc49d, before the last mends. Three rotations that begin with the label and a drop were cut after each statement and sent again, by clients that stop at an error and that go on; none lost a row or succeeded with another result.
+**Attacked** by an independent test, at e78dc49d, before the last mends. Three rotations that begin with the label and a drop were cut after each statement and sent again, by clients that stop at an error and that go on; none lost a row or succeeded with another result.

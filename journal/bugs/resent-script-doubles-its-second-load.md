@@ -14,4 +14,4 @@ so a script that was cut off after that load can go on. That rule was [widened l
 
 **Cost** That refusal, also for a third load that had never been stored.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. In the same scripts, where every load had a label, no load was doubled.
+**Attacked** by an independent test, at f42ae11e. In the same scripts, where every load had a label, no load was doubled.

@@ -16,6 +16,6 @@ To refuse every removal after every retry would be simpler. But a client that ha
 **Cost** A new optional field of nine bytes in a label's entry. After a late retry, whose table anybody has altered or removed rows from meanwhile, the session must `RESET geoquilt.load_label` before it removes any, or it gets 55000.
 A `DELETE` from a retry's table counts its rows twice; not measured. What a client computes from answers, and then sends, is still its own affair.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. Sent some 30 scripts twice, few of which remove rows after their load, and retried labelled loads of ogr2ogr, GeoPandas and `load`; none lost a row, and the clients fared as at 0e6dd529. Under labels of three earlier builds, a DELETE of the retried load's row got 55000.
+**Attacked** by an independent test, at 0a74dcbe. Sent some 30 scripts twice, few of which remove rows after their load, and retried labelled loads of ogr2ogr, GeoPandas and `load`; none lost a row, and the clients fared as at 0e6dd529. Under labels of three earlier builds, a DELETE of the retried load's row got 55000.
 
-**Attacked** by a tester who did not write the fix, at 9072ce14. Sent its script and six variants twice on a real cluster. None lost a row; its own script did at 0e6dd529.
+**Attacked** by an independent test, at 9072ce14. Sent its script and six variants twice on a real cluster. None lost a row; its own script did at 0e6dd529.

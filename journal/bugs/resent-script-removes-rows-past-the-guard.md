@@ -1,6 +1,6 @@
 # A script that was sent again removed rows past the guard
 
-**Shown by** `resent-script-removes-rows-past-the-guard`, found by the tester of [the guard](resent-script-with-a-later-label-loses-rows.md). Each script, sent twice, lost rows or values:
+**Shown by** `resent-script-removes-rows-past-the-guard`, found by an independent test of [the guard](resent-script-with-a-later-label-loses-rows.md). Each script, sent twice, lost rows or values:
 
 | after the `SET` of a label | why the guard missed it |
 |---|---|
@@ -14,6 +14,6 @@
 
 **Cost.** While tables are spared, any load without a label that copies one by `ALTER TABLE` gets 55000, even if it would keep all values. Not measured.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. Tried only lightly: an append without a label after a retried TRUNCATE was refused. Its own three scripts were not sent again.
+**Attacked** by an independent test, at 0a74dcbe. Tried only lightly: an append without a label after a retried TRUNCATE was refused. Its own three scripts were not sent again.
 
-**Attacked** by a tester who did not write the fix, at 9072ce14. Sent its three scripts twice, and variants with DELETE and REFRESH. Each got 55000 and kept its rows, which 0e6dd529 lost.
+**Attacked** by an independent test, at 9072ce14. Sent its three scripts twice, and variants with DELETE and REFRESH. Each got 55000 and kept its rows, which 0e6dd529 lost.

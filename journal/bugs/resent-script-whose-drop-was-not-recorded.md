@@ -11,4 +11,4 @@ Likewise if the first drop also took a temporary table, or if it was of an archi
 
 **Cost** Those refusals, until `RESET geoquilt.load_label`. One more read of the catalog for a script's first drop; not measured. While the load is not committed, such a drop is carried out as it is without a label.
 
-**Attacked** by a tester who did not write the fix, at eaeeb9e7. Sent four scripts twice whose first drop had failed or took a temporary table, and repeated a labelled `ogr2ogr -overwrite` of a new table; each second drop got 55000 and the rows stayed, and first runs were not refused.
+**Attacked** by an independent test, at eaeeb9e7. Sent four scripts twice whose first drop had failed or took a temporary table, and repeated a labelled `ogr2ogr -overwrite` of a new table; each second drop got 55000 and the rows stayed, and first runs were not refused.

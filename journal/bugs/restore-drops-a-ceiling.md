@@ -2,7 +2,7 @@
 
 **Shown by** a backup with `ALTER ROLE ALL SET geoquilt.memory_limit`, restored into a cluster where `ALL` had a `statement_timeout`. It exited with 0 and said nothing, and the restored users had no limit.
 
-**Found by** the tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
 **Cause.** A role that had any parameter was passed over whole, as a user that exists is.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more query in a restore.
 
-**Attacked** by a tester who did not write the fix, at 9072ce14. Restored backups of 0e6dd529, 2ac506ec and this build into a cluster that had some of their roles' parameters, and a backup of 0.1, which has none. The missing ones came back, and the one that was left out was named.
+**Attacked** by an independent test, at 9072ce14. Restored backups of 0e6dd529, 2ac506ec and this build into a cluster that had some of their roles' parameters, and a backup of 0.1, which has none. The missing ones came back, and the one that was left out was named.

@@ -2,7 +2,7 @@
 
 **Shown by** a backup of 1,201 one-row tables with keys, which took 55 s to make and 5.5 minutes to restore. A second such restore had not ended after 7.5 minutes. Both ran on a busy machine. It has no case.
 
-**Found by** two testers of the operator's tools.
+**Found by** two independent tests of the operator's tools.
 
 **Cause.** By samples of the stack: each statement of the restore, and `LoadCommitter.searchKeys` for each table, applies all edits so far, and `TableEdit.applyAll` sorts all tables for each edit.
 

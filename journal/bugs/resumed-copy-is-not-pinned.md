@@ -20,4 +20,4 @@ The leader's stop has no test in the repository. It was tried once on a frozen f
 **Cost.** While a coordinator is away, each election keeps about five more seconds of versions for it. The leader writes up to twice a second more, and the parts of a failed load go up to a second later. More returns send the whole tree. None of that was measured.
 Format: three fields in `CopyVersions.Span`, and the span numbered 0.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. Under loads, a leader or follower was paused for about 20 s and killed within half a second of catching up (five rounds; in a sixth the leader was just killed), and 35 s later a recovery was forced from its copy alone: no load from before the fault was lost, and space came back within seconds after random kills and pauses, and beside a follower with a frozen disk.
+**Attacked** by an independent test, at f42ae11e. Under loads, a leader or follower was paused for about 20 s and killed within half a second of catching up (five rounds; in a sixth the leader was just killed), and 35 s later a recovery was forced from its copy alone: no load from before the fault was lost, and space came back within seconds after random kills and pauses, and beside a follower with a frozen disk.

@@ -10,4 +10,4 @@
 
 **Cost** None.
 
-**Attacked** by a tester who did not write the fix, at e8c06345. Plain and prepared retries gave the notice and stored nothing, the first call gave none, and other rows under the label got 42710.
+**Attacked** by an independent test, at e8c06345. Plain and prepared retries gave the notice and stored nothing, the first call gave none, and other rows under the label got 42710.

@@ -12,4 +12,4 @@ Coordinator 1 took the two for a running quorum, one of which lacked its commits
 
 **Cost.** A read error that would have passed now costs a restart. Nothing looks at a running coordinator's log, so such damage still shows only at the next election.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. With a bit flipped in a running coordinator's log under inserts, it stopped at the next election and was replaced with no acknowledged row lost, also while another was killed; with two rotten logs both stopped, and it took `--force-recover`.
+**Attacked** by an independent test, at 5926286a. With a bit flipped in a running coordinator's log under inserts, it stopped at the next election and was replaced with no acknowledged row lost, also while another was killed; with two rotten logs both stopped, and it took `--force-recover`.

@@ -2,7 +2,7 @@
 
 **Shown by** `load` of a CSV file with the columns `X,Lat,Long_`: it made points of `X`, which is what R calls its row numbers, and exited with 0.
 
-**Found by** a tester, as a lead, and shown by the tester of clients (`load-pairs-unrelated-coordinates`).
+**Found by** an independent test, as a lead, and shown by one of clients (`load-pairs-unrelated-coordinates`).
 
 **Cause.** Each coordinate was looked for alone, in a list that ended with `x` or `y`.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A file that does mean `x` and `lat` as a pair needs those options.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. Loaded CSV files with eight mixes of x, y, lon and lat in their headers; each got the right pair, or no geometry.
+**Attacked** by an independent test, at 0a74dcbe. Loaded CSV files with eight mixes of x, y, lon and lat in their headers; each got the right pair, or no geometry.

@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. BETWEEN of rows with NULLs, mixed types, nested rows, SYMMETRIC and NOT gave PostgreSQL's answers.
+**Attacked** by an independent test, at 9db9cf50. BETWEEN of rows with NULLs, mixed types, nested rows, SYMMETRIC and NOT gave PostgreSQL's answers.

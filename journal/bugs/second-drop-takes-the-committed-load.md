@@ -14,4 +14,4 @@
 
 **Attacked.** Someone who did not write the first fix, which only refused, sent random scripts of drops, definitions and loads, cut them anywhere, and sent them again. A later drop was carried out while the transaction that made its table again was passed over; [the present rule](resent-script-carries-out-its-later-drop.md) passes over both.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. In the same scripts no drop between the SET and its load took the committed rows, but drops after the load did, and a script that was cut off can get 55000 at a later drop in place of going on.
+**Attacked** by an independent test, at f42ae11e. In the same scripts no drop between the SET and its load took the committed rows, but drops after the load did, and a script that was cut off can get 55000 at a later drop in place of going on.

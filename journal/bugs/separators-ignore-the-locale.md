@@ -12,8 +12,8 @@
 
 **Cost** That refusal.
 
-**Attacked.** The tester of the fixes escaped it by a `set_config` in the same statement, which is now refused too.
+**Attacked.** An independent test of the fixes escaped it by a `set_config` in the same statement, which is now refused too.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. G and D were refused in columns, views, defaults and qualified calls, but not when set_config changes lc_numeric in the same statement ([what became of it](keyed-groups-are-not-rolled-up.md)).
+**Attacked** by an independent test, at 9db9cf50. G and D were refused in columns, views, defaults and qualified calls, but not when set_config changes lc_numeric in the same statement ([what became of it](keyed-groups-are-not-rolled-up.md)).
 
-**Attacked** by a tester who did not write the fix, at 49aeada9. A set_config in capitals, and one beside a view that has the to_char, were both refused.
+**Attacked** by an independent test, at 49aeada9. A set_config in capitals, and one beside a view that has the to_char, were both refused.

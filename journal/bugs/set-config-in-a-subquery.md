@@ -20,4 +20,4 @@ One under `OR`, or in a `UNION ALL` under `LIMIT`, is refused though 2ac506ec an
 A call under `OR` or `CASE` on a stored table, or in a `UNION` under `LIMIT`, works again: it is made first if a row takes its branch. `current_date`, `localtimestamp` and `to_char` of a date kept the old zone
 in a statement that changed it, which is now refused. `EffectsTest` has both.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. Ten calls under CASE, OR, COALESCE, HAVING, an aggregate and a window left PostgreSQL's setting, or were refused (two, of which 2ac506ec had answered the one in EXISTS).
+**Attacked** by an independent test, at 9db9cf50. Ten calls under CASE, OR, COALESCE, HAVING, an aggregate and a window left PostgreSQL's setting, or were refused (two, of which 2ac506ec had answered the one in EXISTS).

@@ -1,6 +1,6 @@
 # Settings were shown as they were given
 
-**Shown by** `SET default_transaction_read_only = true; SHOW transaction_read_only`, which gave `true` for `on`, and by `pg_settings`, which had `5s` for 5000. Found by the tester of clients.
+**Shown by** `SET default_transaction_read_only = true; SHOW transaction_read_only`, which gave `true` for `on`, and by `pg_settings`, which had `5s` for 5000. Found by an independent test of clients.
 
 **Cause** `Setting.accept` kept the text.
 
@@ -10,4 +10,4 @@
 
 **Cost** Not measured.
 
-**Attacked** by a tester who did not write the fix, at 9072ce14. Compared a dozen values with PostgreSQL, lightly, and upgraded and restored roles with timeouts in the earlier spelling. No regression showed.
+**Attacked** by an independent test, at 9072ce14. Compared a dozen values with PostgreSQL, lightly, and upgraded and restored roles with timeouts in the earlier spelling. No regression showed.

@@ -17,4 +17,4 @@
 **Cost** A condition with `clock_timestamp()` is not pushed down, and rows that depend on it are gathered or broadcast, where they could be shuffled. Not measured. The catalog's `Rule` has a new kind, which only a table with
 such an identity uses. One that an earlier build made, or backed up, counts as serial. `system.definitions` writes a serial column as before, and an identity with `(NO CYCLE)`. The `load` of an earlier release no longer knows a serial column.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. About 80 statements with clock_timestamp() in joins, views, defaults, checks and writes gave no wrong answer (two with set_config are now refused), and identities and serials survived a load, a restore and a kill; indkey counts from 1 again after || or as a subquery's column that was cast to int2[], and in binary ([what became of it](keyed-groups-are-not-rolled-up.md)).
+**Attacked** by an independent test, at 9db9cf50. About 80 statements with clock_timestamp() in joins, views, defaults, checks and writes gave no wrong answer (two with set_config are now refused), and identities and serials survived a load, a restore and a kill; indkey counts from 1 again after || or as a subquery's column that was cast to int2[], and in binary ([what became of it](keyed-groups-are-not-rolled-up.md)).

@@ -1,7 +1,7 @@
 # More cut CSV files were loaded
 
 **Shown by** a last row without a line end that ends in `a0ee`, `POI`, `\x0af` or `1 da`: with `--rejects` it was set aside, and the load exited with 0 (P16).
-Found by the tester of [the fix before](csv-with-comma-and-space-is-cut-elsewhere.md).
+Found by an independent test of [the fix before](csv-with-comma-and-space-is-cut-elsewhere.md).
 
 **Cause.** A pattern listed what a cut may leave, and no pattern lists that for every type.
 
@@ -11,4 +11,4 @@ Found by the tester of [the fix before](csv-with-comma-and-space-is-cut-elsewher
 
 **Cost.** A whole file whose last value is bad, of one of the other types, and has no line end, fails. Adding the line end cures it.
 
-**Attacked** by a tester who did not write the fix, at e78dc49d. Cuts in a uuid, an interval, bytes, JSON, an array and a geometry failed the load, and whole files without a line end loaded, but a time or number that was cut in its letters (`10:00:00 U`, `05-JAN-`, `Na`) was still set aside ([mostly mended since](csv-with-a-stray-tab-is-cut-there.md)).
+**Attacked** by an independent test, at e78dc49d. Cuts in a uuid, an interval, bytes, JSON, an array and a geometry failed the load, and whole files without a line end loaded, but a time or number that was cut in its letters (`10:00:00 U`, `05-JAN-`, `Na`) was still set aside ([mostly mended since](csv-with-a-stray-tab-is-cut-there.md)).

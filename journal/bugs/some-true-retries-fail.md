@@ -21,11 +21,11 @@ Three cases stay open, since they need more of the first attempt than 20,000 lab
 
 **Cost** A row in `system.loads` for each such definition, which counts among the 20,000 labels. Under a label and after a savepoint, a `COPY` reports a bad line only at its end; and a load that sends a bad row which the first attempt did not send is no longer a retry (42710), even if it would have undone it.
 
-**Attacked** by a tester who did not write the fix, at f42ae11e. 248 random labelled loads with savepoints, bad COPY lines and values, and changes of columns and checks were each sent twice: every retry that was sent got the first attempt's answers and changed nothing.
+**Attacked** by an independent test, at f42ae11e. 248 random labelled loads with savepoints, bad COPY lines and values, and changes of columns and checks were each sent twice: every retry that was sent got the first attempt's answers and changed nothing.
 
-**Also open** `retry-after-an-unlabelled-swap-is-refused`, found by the second tester of promises: a true retry gets 42710 once its table has been replaced, without a label, by one with rows.
+**Also open** `retry-after-an-unlabelled-swap-is-refused`, found by a second independent test of the promises: a true retry gets 42710 once its table has been replaced, without a label, by one with rows.
 2ac506ec let it succeed; it is a cost of [that fix](label-refill-is-dropped.md). `LabelRetriesTest.aRetryMayFollowASwapWithoutALabel` shows it.
 No fix is safe: a table that was dropped and made anew with other rows must be refused (P8), and the catalog does not know whether a new table's rows were copied from the old one.
 
-**Also open** `ogr2ogr -overwrite` under a label exits with 1 when it is repeated, if its first run found no table. Found by a tester. That run sent no `DROP`, so the second is no retry of it, and [its `DROP` gets 55000](resent-script-whose-drop-was-not-recorded.md); the rows stay.
+**Also open** `ogr2ogr -overwrite` under a label exits with 1 when it is repeated, if its first run found no table. Found by an independent test. That run sent no `DROP`, so the second is no retry of it, and [its `DROP` gets 55000](resent-script-whose-drop-was-not-recorded.md); the rows stay.
 To pass over the `DROP` would acknowledge one that was never carried out, since nothing says that the same load will follow. If the table was there at first, the repetition exits with 0. `LabelRetriesTest.aRetryMayDropTheTableThatItsFirstAttemptMade` shows it.

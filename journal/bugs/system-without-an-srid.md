@@ -16,4 +16,4 @@ And PostGIS stores such a file in SRID 900914, which in another database means w
 
 **Cost.** None.
 
-**The first fix was attacked** by a tester who did not write the fix, at 9db9cf50. INSERT, UPDATE and DELETE of spatial_ref_sys each got 0A000; ogr2ogr was not run for it.
+**The first fix was attacked** by an independent test, at 9db9cf50. INSERT, UPDATE and DELETE of spatial_ref_sys each got 0A000; ogr2ogr was not run for it.

@@ -13,4 +13,4 @@ Its later readings seemed to go back, so its pin stood still until that write di
 
 **Cost.** None: the transaction has the same steps.
 
-**Attacked** by a tester who did not write the fix, at 0a74dcbe. The window itself was not hit. Writes at three gateways went on correctly for 70 s while one coordinator was killed and another paused.
+**Attacked** by an independent test, at 0a74dcbe. The window itself was not hit. Writes at three gateways went on correctly for 70 s while one coordinator was killed and another paused.

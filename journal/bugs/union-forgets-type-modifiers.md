@@ -1,6 +1,6 @@
 # A table or view of a UNION forgot its columns' modifiers
 
-**Shown by** `union-forgets-type-modifiers`, found by the tester of definitions. After `CREATE TABLE both_years AS TABLE a UNION ALL TABLE b`, a column of `numeric(6,2)` stored 1.2345, one of `varchar(3)` took any text, and one of `geometry(Point,4326)` had SRID 0.
+**Shown by** `union-forgets-type-modifiers`, found by an independent test of definitions. After `CREATE TABLE both_years AS TABLE a UNION ALL TABLE b`, a column of `numeric(6,2)` stored 1.2345, one of `varchar(3)` took any text, and one of `geometry(Point,4326)` had SRID 0.
 
 **Cause** `ColumnModifiers` knew only those of a table's column and of a cast.
 
@@ -11,4 +11,4 @@ Tables and views that were made earlier keep the columns that they have. `CREATE
 
 **Cost** Not measured. No format changes.
 
-**Attacked** by a tester who did not write the fix, at 5926286a. In about 60 statements beside PostGIS no column got a modifier that it lacks there, and old views refresh, are replaced and restore, but the retry of 2ac506ec's labelled `DROP; CREATE TABLE AS ... UNION` now gets 55000 (`retry-of-a-union-copy-fails-after-upgrade`).
+**Attacked** by an independent test, at 5926286a. In about 60 statements beside PostGIS no column got a modifier that it lacks there, and old views refresh, are replaced and restore, but the retry of 2ac506ec's labelled `DROP; CREATE TABLE AS ... UNION` now gets 55000 (`retry-of-a-union-copy-fails-after-upgrade`).

@@ -14,4 +14,4 @@
 
 **Cost** As in PostgreSQL, whole rows whose columns have different types may now fail to compare (42804), and `p IN (SELECT * ...)` has too many columns.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. About 80 comparisons and tests for NULL of whole rows, constructors and records, in outer joins, IN, ALL, CASE, NULLIF and windows, gave PostgreSQL's answers wherever it has one.
+**Attacked** by an independent test, at 9db9cf50. About 80 comparisons and tests for NULL of whole rows, constructors and records, in outer joins, IN, ALL, CASE, NULLIF and windows, gave PostgreSQL's answers wherever it has one.

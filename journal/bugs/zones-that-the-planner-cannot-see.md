@@ -25,4 +25,4 @@ A nearest join still failed (22023) if its condition compared shapes that were c
 Somebody else ran about 50 joins with an equality on second columns: with `random()` in a side or a condition, recursive, and with unreadable shapes in rows that take no part. None gave other rows than PostGIS.
 Those that failed for an unreadable shape or a stray SRID had failed at 2ac506ec too. A guard does read a random side again, but takes no rows from it.
 
-**Attacked** by a tester who did not write the fix, at 9db9cf50. 577 random joins of zones (IS NOT DISTINCT FROM, third tables, outer, semi, NOT IN and nearest joins, geographies), an UPDATE and a DELETE had PostGIS's rows; a zone that a scalar subquery chooses, or an equality spelt with OR, NOT or BETWEEN, still fails with 22023 ([what became of it](zones-chosen-by-a-subquery.md)).
+**Attacked** by an independent test, at 9db9cf50. 577 random joins of zones (IS NOT DISTINCT FROM, third tables, outer, semi, NOT IN and nearest joins, geographies), an UPDATE and a DELETE had PostGIS's rows; a zone that a scalar subquery chooses, or an equality spelt with OR, NOT or BETWEEN, still fails with 22023 ([what became of it](zones-chosen-by-a-subquery.md)).
