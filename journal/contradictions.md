@@ -7,9 +7,9 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 1 | A waiting query is answered. | Overload is now refused before the queue. | It holds. |
 | 2 | Only limits give 53000. | Dead workers alone no longer do. A query gets it if it also kills its child process on the last replica. | The guarantees name that case. |
 | 3 | A duplicate key fails its own statement. | Tried: the second `INSERT` waits, and then gets 23505. | It holds wherever keys are locked. |
-| 4 | `ROLLBACK TO` undoes exactly. | Tried: it undoes a `TRUNCATE` after 50,000 rows, but ends the connection in the middle of 1,100 savepoints. | **Open** beyond 1,000 savepoints. |
+| 4 | `ROLLBACK TO` undoes exactly. | Tried: it undoes a `TRUNCATE` after 50,000 rows, but ended the connection in the middle of 1,100 savepoints. | [**Open**](bugs/rollback-to-ends-the-connection.md) beyond 1,500 savepoints of different names. |
 | 5 | A transaction keeps its snapshot. | Tried: only under `REPEATABLE READ`, as in PostgreSQL. | The guarantees name the level, since `READ COMMITTED` must see later loads. |
-| 6 | Appends never conflict. | Tried in three orders beside a change of type: every append succeeded. A lone `INSERT` failed the `ALTER`, and waits for it since 7f312761. | It holds unless a lock is lost. |
+| 6 | Appends never conflict. | Tried in three orders beside a change of type: every append succeeded. A lone `INSERT` failed the `ALTER`, and waits for it since 7f312761. | It holds unless a lock is lost, or the append [calls `nextval` beside a restart](bugs/appends-can-conflict.md). |
 | 7 | No fault costs an acknowledged load. | `--force-recover` gives up what only a missing coordinator held. | [No program can know those commits](bugs/two-coordinators-after-power-loss.md). The cluster waits unless an operator accepts the loss. |
 | 8 | The cluster heals unasked. | [A lost zone is rebuilt](bugs/lost-zone-is-not-rebuilt.md) after 15 minutes, if there is room. | It holds. |
 | 9 | A damaged node needs only a restart. | Tried: a coordinator with an overwritten log came back. | It holds if the others have a copy. Without one, going on would lose commits. |
@@ -17,7 +17,7 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 11 | Nothing is ignored. | Tried: `ANALYZE`, `VACUUM`, `CACHE` and `work_mem` are accepted, and so is `OWNER TO` a missing role. | The first four change no answer. The last warns, so that dumps load. |
 | 12 | The past reads as it did, for a day. | Tried: a restricted role gets 42501, and no partial answer. Full disks still shorten history. | The first half holds. Keeping history on full disks would refuse all loads. |
 | 13 | Deleted rows keep their space for a day. | It takes one to two days. | **Open.** Only the changelog of 0.3 says one. |
-| 14 | A restore keeps policies and the audit. | Tried: a whole restore keeps the policy. With `--snapshot`, the table came back closed. | A snapshot now brings [the rights that held on both days](bugs/restored-snapshot-lacks-its-rights.md). `SelectiveRestoreTest` covers the audit. |
+| 14 | A restore keeps policies and the audit. | Tried: a whole restore keeps the policy. With `--snapshot`, the table came back closed. | A snapshot now [brings its rights](bugs/restored-snapshot-lacks-its-rights.md), unless roles, owners or policies changed before the backup. `SelectiveRestoreTest` covers the audit. |
 | 15 | Filters keep SRIDs apart. | Tried with an equality, a range, a list and `ST_SRID`. | It holds. |
 | 16 | A load keeps every value or fails. | A Shapefile has no checksum. | A damaged coordinate cannot be told from a true one. |
 | 17 | Work is equal, and only ids and totals travel. | Exchanges move rows, and the busiest of 400 workers has twice the mean. | **Open**, as `work-is-not-equal` and `some-questions-do-not-scale`. |
@@ -27,4 +27,4 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 21 | CSV may have bars and no geometry. | Tried: it loads. | It holds, and the help says so. |
 
 The manual again states the promises that it had dropped about gaps in serial numbers, the times for stopping, short queries and a gateway that is cut off, private files, TLS and what a restore runs.
-It still leaves out a client's own digest, which statements take a label, restored ceilings, the wait for nodes of release 0.1, and the list of metrics.
+It also states a client's own digest, which statements take a label, restored ceilings, the wait for nodes of an earlier release, and the list of metrics.

@@ -12,7 +12,7 @@
 | An open `GRANT` goes to a new user of the same name. | [Mended](bugs/grant-goes-to-a-namesake.md). |
 | A gateway beside a lagging coordinator misses a `REVOKE`. | [A pause is mended](bugs/revoke-is-missed-after-a-coordinators-pause.md). A cut link was not tried. |
 | A restored table's sequence lacks its grants. | [Its cause is mended](bugs/undropped-table-loses-its-sequences.md). It was not tried again. |
-| Temporary tables can fill the disks, and so end the history. | Not tried. They can fill PostgreSQL's disks too. |
+| Temporary tables can fill the disks, and so end the history. | They [no longer end it](bugs/temporary-table-ends-all-history.md). They can still fill the disks, as in PostgreSQL. |
 | A `REVOKE` on a table does not stop a running query. | Nor does it in PostgreSQL, but it is [mended](bugs/revoke-spares-running-queries.md). |
 | An export that is loaded again keeps the order of places. | [Mended](bugs/copied-out-rows-follow-hidden-places.md), but for `query --files`. |
 | `PARTITION BY geom` stores rows by their places. | [Mended](bugs/partitions-follow-hidden-places.md). |

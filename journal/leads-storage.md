@@ -8,6 +8,8 @@ Independent tests left these leads at 7e613a31.
 | A missing manifest deletes merged segments; `abandoned/` is not synced | Mended; `UnlistedSegmentsTest` covers both. |
 | `shrink` deletes before it saves, and a failed save is not repeated | See [the list of deletions](deleting-on-recorded-facts.md). |
 | ZooKeeper logs a digest mismatch | [A false alarm](catalog.md). |
+| A coordinator rejoins beside a dead link | Reproduced, and [mended](bugs/rejoin-beside-a-dead-link-stops-the-cluster.md). |
+| `status` by the PG variables overlooks a dead worker without tiles | [Mended](bugs/status-overlooks-a-dead-worker.md). |
 | A gateway's disk freezes | [Mended](bugs/gateway-disk-hangs.md). |
 | A warm-up after a move lacks an added column | Mended; `IndexPrebuilderTest` covers it. |
 | A move excuses scattered history | [Mended](bugs/move-leaves-scattered-history-behind.md). |
@@ -25,9 +27,7 @@ Independent tests left these leads at 7e613a31.
 These were not tried:
 
 - Other records that keep a file of the log, and a full `java.io.tmpdir`.
-- A rejoin beside a dead link, slow drains, and false verdicts of `CopyFailures`.
+- Slow drains, and false verdicts of `CopyFailures`.
 - A purge during a throttled move, merges of a truncated table under a snapshot, and the race in `IndexSummaries`.
 - The restore of a materialised view over a table function, and the hint of a backup whose snapshot has a lost tile.
 - Gateways that exit after a forced recovery, and a forced recovery after a tile's workers were all removed.
-
-`status` by the PG variables [now counts](bugs/status-overlooks-a-dead-worker.md) a dead worker without tiles.

@@ -20,7 +20,7 @@ These were seen once in release 0.3 or after it, or only read.
 | `OWNED BY` commits beside a change of the table's owner | They conflict. `DefinitionConflictsTest` shows it for `CREATE SEQUENCE` |
 | `CatalogEntries.put` repeats an overwrite | [Mended](bugs/note-is-repeated-after-a-lost-answer.md) |
 | `ROLLBACK TO` leaves a producer's number unused | [Mended](bugs/label-rule-is-looser.md) where rows were stored |
-| Behind a pooler, a lone `COMMIT` gets another client's 40000 | Unchanged. The gateway cannot tell it from [QGIS's second save](commit-of-a-failed-block.md). It has nothing to store, and both clients have one login |
+| Behind a pooler, a lone `COMMIT` gets another client's 40000 | [Mended](bugs/failed-commit-is-repeated-behind-a-pooler.md) for clients with another `application_name`. Otherwise the gateway cannot tell it from [QGIS's second save](commit-of-a-failed-block.md). It has nothing to store, and both clients have one login |
 | One upsert of a dense feed was silent for 180 s | Unexplained. Reading found no lost wake-up: the keeper tries its queue at every tick, a waiter asks ten times a second, and the waits of `EpochQueue` and `SharedKeyProbes` are timed |
 | A volatile function in `RETURNING` read old rows after a wait | [Mended](bugs/nested-exists-differs-after-a-wait.md) |
 | A read-only block moved a lasting sequence through a temporary table | [Mended](bugs/read-only-block-moves-a-sequence.md) |
