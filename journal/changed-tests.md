@@ -443,3 +443,28 @@ The verdicts come from reading the diffs, unless a trial is named. No test file 
 | `JoinReordererTest`, `ReprojectionTest`, `CatalogSpaceTest`, `TransactionLocksTest`, `ArchivesAndLaterFilesTest`, `FileLayoutsTest`, `LabelledFilesTest`, `ByteSinkTest`, `Workspace`, `FreePorts`, `FaultyDisk` | They follow signatures, or their fixtures do more. | They are as strict. |
 
 The first two were then restored as the table asks, in a4e198d9 and the commit after it. The third is an [open bug](open-bugs.md).
+
+## Since 8d7baa90
+
+The verdicts are those of a model that wrote none of the changes. They come from reading the diffs, unless a trial is named.
+No test file was deleted, and no test that passed was marked `@KnownBug`. The tests that are not listed were only added to.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The benchmark's abuse `unread_copies` | It asks for the shard `1/1`, since a plain `COPY TO` now sorts its join before it sends a row. | It is **weaker**. It still stalls 100 streams, but nothing runs the statement as users send it. To restore it, keep both forms. |
+| `EarlierBackupTest.aStarKeepsTheColumnsThatASystemTableHad` | The restored view is given to the administrator, since it now belongs to `loader`, who may not read `system.definitions`. | A new owner is right, but the test is slightly **weaker**, since it no longer backs up the view as it was restored. To restore it, change the owner after the second restore. That passed in a trial. |
+| `faults/cases/try-workers-and-zones`, new since 8d7baa90 | Its first run failed, because a refused load named no table. It now asks again for up to 150 s, and the manual mentions the delay. | It is **weaker** than its first form, which was right by the promise. To restore it, name the tables of every lost tile, and demand them of the first refusal. |
+| The other `faults/cases/try-*`, which are new too | [Some expectations were changed or dropped](verdicts-of-every-promise.md#runs) before they were committed. | They cannot be judged, since their first forms are not in the repository. |
+| `LockWaitsTest.testWritersAndDefinitionsWaitForEachOther` | A lone `INSERT` need no longer wait for a plain `TRUNCATE`. | It is rightly changed, since it pinned `feed-waits-for-a-reload`. Two rows keep the wait, in a block and beside an `ALTER`, and a new test asserts the exact rows after passing. |
+| `ReloadsTest`, `IsolationLevelsTest`, `TransactionsTest` | An `INSERT` beside a plain `TRUNCATE` meets the real locks again. | They are stricter, with the same assertions. The first and the last set no `lock_timeout`, so they would hang if the wait came back. |
+| `LockWaitsTest.testExistsWithAFurtherQueryIsTestedAsInPostgresql` | One of its two rows must now pass. The other is expected to fail by 40001 instead of by wrong rows. | It is stricter. Both inputs and their expected rows are the same. |
+| `LockWaitsTest.testVolatileFunctionInReturningSeesTheHoldersOtherChanges`, new since 8d7baa90 | A subquery's call must give 3 instead of 2, and the holder also adds a comment and an index. | It is as strict, since the value is exact. That PostgreSQL gives 3 was not tried again. |
+| `RandomWaysBackTest` | A restored snapshot must have exactly the whole state, rights included. | It is stricter. It had accepted a subset. |
+| `HiddenOrderTest` | The case `assigned` and the test of `COPY TO` must pass. The latter demands equal rows instead of sorted ones. | They are stricter, with the same inputs. This restores the third weaker test of the last section. |
+| `DeclaredPlacesTest`, `EarlierBackupTest`, `LockWaitsTest`, `RuleConstantsTest`, `SmallDifferencesTest` | Six further tests lost `@KnownBug`. | They are stricter, and keep every assertion. |
+| `faults/cases/expected-failures` | Its last three cases left the list. | It is rightly changed, but CI no longer runs them. `MapTilesTest` covers the two of the map. Of `temporary-table-ends-all-history`, `DecisionsTest` covers only the rule, and not the survey of real disks. |
+| `RestoreBesideOthersTest` and `ResumedCursorTest`, in tests that are new since 8d7baa90 | The first has more objects and rows, and the second moved a wait into a method. | They are as strict or stricter. |
+| `StatementParserTest`, `ReprojectionTest`, `ConsoleTest`, `PooledLabelsTest` | They follow signatures, or share a setup. | They are as strict. |
+| 16 classes, in 706a6eab | `@AutoClose` replaces their methods that closed clients and clusters. | They are as strict. |
+
+The new programs in `faults/cases` that have an original differ from it at most in their opening comments.
