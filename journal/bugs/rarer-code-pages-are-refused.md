@@ -4,10 +4,10 @@
 
 **How it showed.** The first two were unknown, and a letter such as ① made a bad row.
 
-**Cause.** Java lacks the two, and its Shift_JIS is narrower than PostgreSQL's, which is that of Windows.
+**Cause.** Java lacks the two, and its Shift_JIS lacks the letters that Windows adds.
 
-**Fix.** `LatinCharset` has the two tables, and `SJIS` and `Shift_JIS` mean code page 932. `BIG5` stays as it is, since Windows gives some of its bytes other letters; the hint names `CP950`.
+**Fix.** `LatinCharset` has the two tables, and `ExtendedShiftJis` those letters. A first fix took code page 932 for Shift JIS, which changed the minus and six other signs (`shift-jis-changes-its-signs`). `BIG5` stays as it is, since Windows gives some of its bytes other letters; the hint names `CP950`.
 
-**Test.** `FaithfulValuesTest.testRarerCodePagesAreThoseOfPostgres` failed without the fix.
+**Test.** `FaithfulValuesTest.testRarerCodePagesAreThoseOfPostgres` failed without the fix, and `testShiftJisKeepsEverySignOfItsStandard` with the first one.
 
-**Cost.** A few signs, such as the wave dash, now get the code points that Windows and PostgreSQL give them.
+**Cost.** None.

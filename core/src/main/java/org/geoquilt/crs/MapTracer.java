@@ -5,6 +5,7 @@ import static org.geoquilt.crs.ReferenceSystem.WGS_84;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
@@ -16,6 +17,9 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.util.GeometryFixer;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /**
  * Traces the shapes of one system as a window of a map in longitude and latitude shows them.
@@ -46,6 +50,7 @@ public final class MapTracer {
   /** Null if the shapes are in degrees already. */
   private final Transformation toDegrees;
 
+  private final boolean isSpherical;
   private final int maxTurns;
   private final Box window;
   private final double tolerance;
@@ -54,8 +59,10 @@ public final class MapTracer {
    * Fails if the system is unknown.
    *
    * @param system an end of a {@link Transformation}, or the SRID 0, which is taken for degrees
+   * @param isSpherical whether edges are great circles, as in a geography
    */
-  public MapTracer(Object system, Box window) {
+  public MapTracer(Object system, boolean isSpherical, Box window) {
+    this.isSpherical = isSpherical;
     this.toDegrees =
         system.equals(0) || system.equals(WGS_84) ? null : Transformation.between(system, WGS_84);
     this.maxTurns = maxTurns(system.equals(0));
@@ -129,17 +136,27 @@ public final class MapTracer {
   private List<Geometry> polygons(Polygon polygon) {
     List<List<CoordinateSequence>> rings =
         Geometries.rings(polygon).stream().map(ring -> copiesInWindow(close(ring))).toList();
-    List<Geometry> polygons = new ArrayList<>();
-    for (CoordinateSequence shell : rings.getFirst()) {
-      polygons.add(Geometries.polygon(FACTORY, List.of(shell)));
+    List<CoordinateSequence> shells = rings.getFirst();
+    List<CoordinateSequence> holes = rings.stream().skip(1).flatMap(List::stream).toList();
+    if (shells.size() == 1) {
+      return List.of(
+          Geometries.polygon(FACTORY, Stream.concat(shells.stream(), holes.stream()).toList()));
     }
-    if (!polygons.isEmpty()) {
-      // A tile is filled by the even-odd rule, so it does not matter which copy has a hole.
-      List<CoordinateSequence> first = new ArrayList<>(List.of(rings.getFirst().getFirst()));
-      rings.stream().skip(1).forEach(first::addAll);
-      polygons.set(0, Geometries.polygon(FACTORY, first));
-    }
-    return polygons;
+    // Around a pole, a hole can reach from one copy of the shell into the next.
+    return Geodesy.simpleParts(
+        holes.isEmpty() || shells.isEmpty()
+            ? filled(shells)
+            : OverlayNGRobust.overlay(
+                GeometryFixer.fix(filled(shells)),
+                GeometryFixer.fix(filled(holes)),
+                OverlayNG.DIFFERENCE));
+  }
+
+  private static Geometry filled(List<CoordinateSequence> rings) {
+    return FACTORY.createMultiPolygon(
+        rings.stream()
+            .map(ring -> Geometries.polygon(FACTORY, List.of(ring)))
+            .toArray(Polygon[]::new));
   }
 
   /** A ring around a pole ends one turn from its start, and is closed along that pole. */
@@ -174,7 +191,7 @@ public final class MapTracer {
     Vertex previous = null;
     for (int at = 0; at < vertices.size(); at++) {
       Coordinate own = own(vertices, at);
-      if (toDegrees == null) {
+      if (toDegrees == null && !isSpherical) {
         path.add(new Coordinate(own.x, own.y));
         continue;
       }
@@ -194,16 +211,32 @@ public final class MapTracer {
       return;
     }
     Coordinate own =
-        new Coordinate(
-            (from.own().x + to.own().x) / 2,
-            (from.own().y + to.own().y) / 2,
-            (from.own().z + to.own().z) / 2);
+        isSpherical ? sphericalMiddle(from.own(), to.own()) : planarMiddle(from.own(), to.own());
     Vertex middle = new Vertex(own, locate(own));
     if (!isStraight(from.place(), middle.place(), to.place())) {
       addBetween(from, middle, halvings - 1, path);
       add(middle.place(), path);
       addBetween(middle, to, halvings - 1, path);
     }
+  }
+
+  private static Coordinate planarMiddle(Coordinate from, Coordinate to) {
+    return new Coordinate((from.x + to.x) / 2, (from.y + to.y) / 2, (from.z + to.z) / 2);
+  }
+
+  /** It is the direction of the sum of both places' unit vectors. */
+  private static Coordinate sphericalMiddle(Coordinate from, Coordinate to) {
+    double x = 0;
+    double y = 0;
+    double z = 0;
+    for (Coordinate end : List.of(from, to)) {
+      double parallel = Math.cos(Math.toRadians(end.y));
+      x += parallel * Math.cos(Math.toRadians(end.x));
+      y += parallel * Math.sin(Math.toRadians(end.x));
+      z += Math.sin(Math.toRadians(end.y));
+    }
+    return new Coordinate(
+        Math.toDegrees(Math.atan2(y, x)), Math.toDegrees(Math.atan2(z, Math.hypot(x, y))), 0);
   }
 
   /** An edge of which no sample has a place counts as straight. */
@@ -229,7 +262,9 @@ public final class MapTracer {
   /** Returns null if the vertex has no place. */
   private Coordinate locate(Coordinate own) {
     double[] point = {own.x, own.y, Double.isNaN(own.z) ? 0 : own.z};
-    return toDegrees.tryApply(point) ? new Coordinate(point[0], point[1]) : null;
+    return toDegrees == null || toDegrees.tryApply(point)
+        ? new Coordinate(point[0], point[1])
+        : null;
   }
 
   private static Coordinate own(CoordinateSequence vertices, int at) {

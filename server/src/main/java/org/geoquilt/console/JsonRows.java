@@ -66,7 +66,8 @@ final class JsonRows {
   private Object cell(Type type, Object value) {
     return switch (value) {
       case null -> null;
-      case Geometry geometry -> new Shape(label(geometry), drawable(geometry));
+      case Geometry geometry ->
+          new Shape(label(geometry), drawable(geometry, type == Type.GEOGRAPHY));
       default -> TextFormat.print(type, value);
     };
   }
@@ -83,15 +84,16 @@ final class JsonRows {
     return EARTH.intersects(degrees) && (srid != 0 || DEGREES.contains(degrees));
   }
 
-  private String drawable(Geometry geometry) {
+  private String drawable(Geometry geometry, boolean isSpherical) {
     if (geometry.isEmpty() || !GeoJsonOutput.hasFiniteOrdinates(geometry)) {
       return null;
     }
     try {
       Geometry lonLat = reprojection.transform(geometry, Geometries.WGS_84);
       Box box = Box.of(lonLat);
-      if (box.maxX() - box.minX() > 180 && !Reprojection.isLonLat(geometry.getSRID())) {
-        lonLat = reprojection.traced(geometry, EARTH);
+      boolean mayWrap = box.maxX() - box.minX() > 180 && !Reprojection.isLonLat(geometry.getSRID());
+      if (mayWrap || (isSpherical && geometry.getDimension() > 0)) {
+        lonLat = reprojection.traced(geometry, isSpherical, EARTH);
       }
       return lonLat != null && isOnEarth(box, geometry.getSRID()) ? shapes.asGeoJson(lonLat) : null;
     } catch (SqlException _) {

@@ -36,8 +36,7 @@ record MapLayer(
    * @param points whether it holds nothing else
    * @param areas whether it holds any polygon
    * @param hasKnownSystem false if the rows have several, or only hidden rows could tell
-   * @param stored the extent of each SRID's rows. It tells of hidden rows, and so stays on the
-   *     server
+   * @param stored describes all the rows. It tells of hidden rows, and so stays on the server
    */
   record Place(
       RunEvent.Heading column,
@@ -46,9 +45,14 @@ record MapLayer(
       boolean points,
       boolean areas,
       @JsonIgnore boolean hasKnownSystem,
-      @JsonIgnore Map<Integer, Box> stored) {
+      @JsonIgnore GeometrySummary stored) {
     Box box() {
       return new Box(extent[0], extent[1], extent[2], extent[3]);
+    }
+
+    /** Whether it may have edges that are great circles. */
+    boolean hasArcs() {
+      return !points && !column.type().equals("geometry");
     }
 
     /** The column in SQL, as a geometry. */
@@ -127,7 +131,7 @@ record MapLayer(
         declared.kind() == GeometryType.POINT,
         declared.kind() == GeometryType.POLYGON || declared.kind() == GeometryType.MULTIPOLYGON,
         declared.srid() != 0,
-        summary.extents());
+        summary);
   }
 
   private static Place place(
@@ -153,7 +157,7 @@ record MapLayer(
         summary.shapes() == 0,
         summary.area() > 0,
         hasOneSystem,
-        summary.extents());
+        summary);
   }
 
   /** Longitudes beyond the date line are drawn on its other side. */

@@ -1,6 +1,12 @@
 package org.geoquilt.console;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * One square of a web map, which has nothing to do with the quilt's tiles. Within it, places are
@@ -8,6 +14,9 @@ import org.geoquilt.geometry.Box;
  */
 record MapTile(int zoom, int column, int row) {
   private static final int MAX_ZOOM = 24;
+
+  /** An edge that rises by no more is less than a pixel from straight, even in the world's tile. */
+  private static final int STRAIGHT_UNITS = 128;
 
   /** What Web Mercator shows, in degrees. */
   static final Box WORLD = new MapTile(0, 0, 0).box(0);
@@ -32,6 +41,45 @@ record MapTile(int zoom, int column, int row) {
   double y(double latitude) {
     double slope = Math.tan(Math.toRadians(45 + Math.clamp(latitude, -89, 89) / 2));
     return (0.5 - Math.log(slope) / Math.TAU) * unitsAround() - top();
+  }
+
+  /**
+   * Moves a shape from degrees to units. An edge bends on the way, and gets vertices where it
+   * shows.
+   */
+  Geometry project(Geometry degrees) {
+    Box shown = box(VectorTile.MARGIN);
+    return Geometries.rebuild(
+        Dimensions.XY.force(degrees),
+        0,
+        vertices -> {
+          List<Coordinate> path = new ArrayList<>();
+          for (int at = 0; at < vertices.size(); at++) {
+            if (at > 0) {
+              addBetween(vertices.getCoordinate(at - 1), vertices.getCoordinate(at), shown, path);
+            }
+            path.add(new Coordinate(x(vertices.getX(at)), y(vertices.getY(at))));
+          }
+          return Geometries.vertices(path, Dimensions.XY);
+        });
+  }
+
+  /** An edge stays within the box of its ends, whether it is drawn straight or not. */
+  private void addBetween(Coordinate from, Coordinate to, Box shown, List<Coordinate> path) {
+    Box around =
+        new Box(
+            Math.min(from.x, to.x),
+            Math.min(from.y, to.y),
+            Math.max(from.x, to.x),
+            Math.max(from.y, to.y));
+    if (from.x != to.x
+        && around.intersects(shown)
+        && Math.abs(y(from.y) - y(to.y)) > STRAIGHT_UNITS) {
+      Coordinate middle = new Coordinate(from.x / 2 + to.x / 2, from.y / 2 + to.y / 2);
+      addBetween(from, middle, shown, path);
+      path.add(new Coordinate(x(middle.x), y(middle.y)));
+      addBetween(middle, to, shown, path);
+    }
   }
 
   /** {@link #x} in SQL. */

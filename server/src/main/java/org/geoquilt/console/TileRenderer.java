@@ -85,15 +85,10 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
         }
       }
       if (row[0] instanceof Geometry shape) {
-        drawn.add(Geometries.move(shape, 0, this::project), properties);
+        drawn.add(tile.project(shape), properties);
       }
     }
     return drawn;
-  }
-
-  private void project(double[] place) {
-    place[0] = tile.x(place[0]);
-    place[1] = tile.y(place[1]);
   }
 
   private String cellOf(String point) {

@@ -20,7 +20,7 @@ import org.geoquilt.geometry.Box;
 record WindowScan(UnaryOperator<String> inDegrees, UnaryOperator<String> filter) {
   /** Returns at least one scan. Together they find all the rows in the window. */
   static List<WindowScan> of(MapLayer.Place place, Box window, Reprojection reprojection) {
-    return place.hasKnownSystem() && Reprojection.isLonLat(place.srid())
+    return place.hasKnownSystem() && Reprojection.isLonLat(place.srid()) && !place.hasArcs()
         ? ofEachTurn(place, window)
         : List.of(tracing(place, window, reprojection));
   }
@@ -29,7 +29,7 @@ record WindowScan(UnaryOperator<String> inDegrees, UnaryOperator<String> filter)
   private static List<WindowScan> ofEachTurn(MapLayer.Place place, Box window) {
     List<WindowScan> scans = new ArrayList<>();
     scans.add(new WindowScan(shape -> shape, _ -> meets(place.sql(), window, place.srid())));
-    Box stored = place.stored().values().stream().reduce(Box.EMPTY, Box::union);
+    Box stored = place.stored().extent();
     for (int turn : MapTracer.turnsInto(window, stored, place.srid())) {
       if (turn != 0) {
         Box box = new Box(window.minX() + turn, window.minY(), window.maxX() + turn, window.maxY());
@@ -45,21 +45,26 @@ record WindowScan(UnaryOperator<String> inDegrees, UnaryOperator<String> filter)
   private static WindowScan tracing(MapLayer.Place place, Box window, Reprojection reprojection) {
     UnaryOperator<String> traced =
         shape ->
-            "pg_catalog.%s(%s, %s, %s)"
+            "pg_catalog.%s(%s, %s, %s, %s)"
                 .formatted(
-                    TransformFunctions.ON_MAP, shape, AddedDefinitions.CALL, corners(window));
+                    TransformFunctions.ON_MAP,
+                    shape,
+                    AddedDefinitions.CALL,
+                    corners(window),
+                    place.hasArcs());
     String near = near(place, window, reprojection);
     return new WindowScan(
         traced, shape -> near + " AND " + meets(traced.apply(shape), window, Geometries.WGS_84));
   }
 
   private static String near(MapLayer.Place place, Box window, Reprojection reprojection) {
-    if (place.stored().size() != 1) {
+    if (place.stored().extents().size() != 1) {
       return "true";
     }
-    Map.Entry<Integer, Box> system = place.stored().entrySet().iterator().next();
+    Map.Entry<Integer, Box> system = place.stored().extents().entrySet().iterator().next();
     Box extent = system.getValue();
-    Box own = reprojection.preimage(window, extent, system.getKey());
+    double bulge = place.hasArcs() ? place.stored().bulge() : 0;
+    Box own = reprojection.preimage(window.widen(bulge, bulge), extent, system.getKey());
     if (own.isEmpty()) {
       return "false";
     }

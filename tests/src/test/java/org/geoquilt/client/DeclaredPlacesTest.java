@@ -12,6 +12,7 @@ import java.sql.DriverManager;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.InputOptions;
@@ -503,12 +504,10 @@ class DeclaredPlacesTest extends FileCases {
       delimiter = '|',
       textBlock =
           """
-          geometry(Point, 3857) | 4326 | POINT(1 0)                   | SRID=3857;POINT(111319.49 0)
-          geometry(Point, 3857) | 4326 | POINT(5000 0)                | SRID=3857;POINT(5000 0)
           geometry(Point, 3857) | 4326 | SRID=4326;POINT(1 0)         | SRID=3857;POINT(111319.49 0)
           geometry(Point, 4326) | 3857 | POINT(111319.49 0)           | SRID=4326;POINT(1 0)
           geography             | 3857 | POINT(111319.49 0)           | SRID=4326;POINT(1 0)
-          geometry              | 4326 | POINT(1 0)                   | SRID=4326;POINT(1 0)
+          geometry              | 4326 | POINT(1 0)                   | POINT(1 0)
           geometry              | 4326 | POINT(5000 0)                | POINT(5000 0)
           geometry              | 4326 | SRID=3857;POINT(5000 0)      | SRID=3857;POINT(5000 0)
           """)
@@ -578,5 +577,45 @@ class DeclaredPlacesTest extends FileCases {
   void testColumnMayHoldTheProjStringOfR() throws Exception {
     String text = "x,y,crs\n139.7,35.6,+proj=longlat +ellps=WGS84 +datum=WGS84 +no_defs\n";
     assertThat(loaded(null, text, PLACE)).containsExactly(UNSHIFTED);
+  }
+
+  @Test
+  void testFurtherShapesOfOneColumnAreAllReadAlike() throws Exception {
+    String columns = "geom geometry, goal geometry(Point, 3857)";
+    String shapes = "ST_AsText(goal, 2)";
+    assertThat(loaded(columns, "lon,lat,goal\n9,9,POINT(5000 0)\n", shapes))
+        .containsExactly("POINT(5000 0)");
+    Path small = file("lon,lat,goal\n9,9,POINT(1 0)\n");
+    assertRefused(columns, workspace.request("t", small), "goal", "--from-srid");
+    assertThat(loaded(columns, from(4326), shapes, small)).containsExactly("POINT(111319.49 0)");
+  }
+
+  @Test
+  void testRepairLeavesAGeographyAcrossTheDateLineAlone() throws Exception {
+    String zone = "POLYGON((177 -20,179 -18,177 -16,-178 -15,-179 -19,178 -19.5,177 -20))";
+    table("geom geography, zone geography");
+    Path file = file("geom,zone\n\"%1$s\",\"%1$s\"\n".formatted(zone));
+    workspace.run(workspace.request("t", file).makingValid());
+    assertThat(select("ST_AsText(geom), ST_AsText(zone)")).containsExactly(zone + "|" + zone);
+  }
+
+  @Test
+  void testFurtherShapeOfAFeatureIsInItsFilesSystem() throws Exception {
+    String feature =
+        """
+        {"type": "Feature", "crs": {"properties": {"name": "EPSG:32631"}}, "geometry": null,
+         "properties": {"goal": "POINT(500000 0)"}}""";
+    assertThat(loaded("geom geometry, goal geometry(Point, 3857)", feature, "round(ST_X(goal))"))
+        .containsExactly("333958");
+  }
+
+  @Test
+  @KnownBug(name = "second-shape-of-csv-loses-wgs-84", failsWith = "4326")
+  void testFurtherShapeOfOwnCsvKeepsItsSystem() throws Exception {
+    Path file =
+        workspace.export(
+            "SELECT ST_Point(1, 2, 4326) AS geom, ST_Point(3, 4, 4326) AS goal", "a.csv");
+    assertThat(loaded("geom geometry, goal geometry", NO_HINTS, "ST_SRID(goal)", file))
+        .containsExactly("4326");
   }
 }

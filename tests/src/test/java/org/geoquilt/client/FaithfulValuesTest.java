@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.load.FileLoad;
@@ -393,5 +396,28 @@ class FaithfulValuesTest extends FileCases {
     try (Connection connection = workspace.cluster().connect()) {
       assertThat(load.source(connection, 1, 1).rejected()).isEqualTo(2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SJIS", "Shift_JIS"})
+  void testShiftJisKeepsEverySignOfItsStandard(String name) {
+    Charset standard = Charset.forName("Shift_JIS");
+    ByteBuffer all =
+        standard.encode(
+            IntStream.range(0, Character.MIN_SURROGATE)
+                .mapToObj(Character::toString)
+                .filter(standard.newEncoder()::canEncode)
+                .collect(Collectors.joining()));
+    assertThat(TextEncodings.named(name).decode(all.duplicate()).toString())
+        .isEqualTo(standard.decode(all).toString());
+  }
+
+  @Test
+  void testOwnIdOfAFeatureHasOneColumnInAllRows() throws Exception {
+    String features =
+        """
+        {"type": "Feature", "id": "node/1", "geometry": null, "properties": {}}
+        {"type": "Feature", "id": "node/2", "geometry": null, "properties": {"id": "A7"}}""";
+    assertThat(loaded(null, features, "feature_id, id")).containsExactly("node/1|", "node/2|A7");
   }
 }

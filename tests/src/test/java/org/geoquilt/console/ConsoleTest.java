@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -582,7 +583,7 @@ class ConsoleTest {
             true,
             false,
             false,
-            Map.of());
+            GeometrySummary.NONE);
     assertThat(ExampleQuery.over(List.of(new MapLayer("nests", -1L, "", List.of(), place))))
         .map(ExampleQuery::title)
         .contains("Look at nests")
@@ -620,5 +621,23 @@ class ConsoleTest {
             .findPath("coordinates");
     assertThat(shape).hasSize(2);
     assertThat(shape.at("/0/1/0").asDouble() - shape.at("/0/0/0").asDouble()).isBetween(0.1, 0.3);
+  }
+
+  @Test
+  void testGeographyInAResultFollowsGreatCircles() {
+    JsonNode line =
+        rows(run("SELECT 'LINESTRING(10 45, 100 45)'::geography"))
+            .getFirst()
+            .findPath("coordinates");
+    assertThat(line).anyMatch(vertex -> vertex.get(1).asDouble() > 54.7);
+  }
+
+  @Test
+  void testResultAcrossTheDateLineKeepsItsHoleOnBothSides() {
+    String sql =
+        "SELECT 'POLYGON((170 0, -170 0, -170 9, 170 9, 170 0), (-175 2, -173 2, -173 4, -175 2), (173 2, 175 2, 175 4, 173 2))'::geography";
+    assertThat(rows(run(sql)).getFirst().findPath("coordinates"))
+        .map(JsonNode::size)
+        .containsExactly(2, 2);
   }
 }

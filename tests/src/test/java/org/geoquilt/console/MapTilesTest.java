@@ -240,4 +240,23 @@ class MapTilesTest {
       assertThat(tile.features()).isNotEmpty();
     }
   }
+
+  @Test
+  void testEdgeInDegreesIsDrawnWhereItRuns() throws Exception {
+    createSites("geometry(LineString, 4326)", "VALUES ('border', 'LINESTRING(-120 70, -60 10)')");
+    assertDrawn("border", -90, 40);
+    assertDrawn("border", -110, 60);
+  }
+
+  @Test
+  void testGeographyFollowsGreatCircles() throws Exception {
+    createSites("geography", "VALUES ('flight', 'LINESTRING(10 45, 100 45)')");
+    assertDrawn("flight", 55, 54.7356);
+    assertNothingAt(55, 45);
+    run(
+        "INSERT INTO sites VALUES ('fiji', 'POLYGON((177 -20, -178 -20, -178 -16, 177 -16, 177 -20))')");
+    assertDrawn("fiji", 178.4, -18);
+    assertDrawn("fiji", -179, -18);
+    assertNothingAt(20, -18);
+  }
 }

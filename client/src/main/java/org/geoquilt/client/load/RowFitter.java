@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -206,11 +205,13 @@ final class RowFitter {
         return shapeText(at, ShapeColumns.parse(text, srid), field.type());
       }
       if (text != null && column.type().isSpatial()) {
-        Supplier<Integer> system =
-            () -> Objects.requireNonNullElse(row.system().get(), hints.sridOrLonLat());
         Optional<Geometry> placed =
             shapes.placeFurther(
-                ShapeColumns.parse(encodable(text), 0), system, column.type(), modifiers.get(at));
+                ShapeColumns.parse(encodable(text), 0),
+                row.system(),
+                hints.srid() != null,
+                column.type(),
+                modifiers.get(at));
         if (placed.isPresent()) {
           return shapeText(at, placed.get(), Type.UNKNOWN);
         }

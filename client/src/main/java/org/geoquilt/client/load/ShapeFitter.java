@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
@@ -80,7 +80,10 @@ final class ShapeFitter {
       moved = Dimensions.of(has.hasZ() && room.hasZ(), has.hasM() && room.hasM()).force(moved);
     }
     // The planar repair would take a polygon across the antimeridian for one that crosses itself.
-    boolean isPlanar = column == Type.GEOMETRY || declared != Type.GEOGRAPHY;
+    boolean isPlanar =
+        column == Type.GEOMETRY
+            || declared == Type.GEOMETRY
+            || (declared != Type.GEOGRAPHY && moved.getEnvelopeInternal().getWidth() <= 180);
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? functions.get().makeValid(moved)
         : moved;
@@ -88,26 +91,34 @@ final class ShapeFitter {
 
   /**
    * Gives its system to a shape that a row has as text beside its geometry. Returns nothing if the
-   * shape is to be stored as COPY would.
+   * shape is to be stored as COPY would. Its numbers can make a row bad, but never make it mean
+   * something else than its neighbours do.
    *
    * @param ofRow the system of the row's shapes that name none
+   * @param isDeclared whether the user or the file has named a system for all the rows
    */
   Optional<Geometry> placeFurther(
-      Geometry shape, Supplier<Integer> ofRow, Type column, TypeModifiers modifiers) {
+      Geometry shape, IntSupplier ofRow, boolean isDeclared, Type column, TypeModifiers modifiers) {
     int demanded = modifiers instanceof TypeModifiers.Shape given ? given.srid() : 0;
-    if (shape.getSRID() != 0) {
-      return Optional.of(shape).filter(_ -> demanded != 0 && demanded != shape.getSRID());
+    if (shape.getSRID() != 0 || shape.isEmpty()) {
+      return Optional.of(shape)
+          .filter(_ -> demanded != 0 && !List.of(0, demanded).contains(shape.getSRID()));
     }
-    int system = ofRow.get();
-    boolean mayBeDegrees = shape.isEmpty() || LON_LAT.covers(shape.getEnvelopeInternal());
-    if (CrsTables.isInDegrees(system) && !mayBeDegrees) {
-      boolean needsDegrees = column == Type.GEOGRAPHY || CrsTables.isInDegrees(demanded);
-      return Optional.of(Geometries.withSrid(shape, system)).filter(_ -> needsDegrees);
+    if (demanded == 0 && column == Type.GEOMETRY) {
+      return Optional.empty();
     }
-    if (CrsTables.isProjected(system)
-        && mayBeDegrees
-        && !shape.isEmpty()
-        && CrsTables.isInDegrees(demanded == 0 ? srid : demanded)) {
+    int system = ofRow.getAsInt();
+    boolean needsDegrees = column == Type.GEOGRAPHY || CrsTables.isInDegrees(demanded);
+    boolean mayBeDegrees = LON_LAT.covers(shape.getEnvelopeInternal());
+    if (CrsTables.isInDegrees(system) && !needsDegrees && !isDeclared) {
+      if (mayBeDegrees) {
+        throw bad(
+            "its coordinates may be degrees, or be in the column's system; give --from-srid %d, or write SRID=%d; before it"
+                .formatted(system, demanded));
+      }
+      return Optional.empty();
+    }
+    if (CrsTables.isProjected(system) && needsDegrees && mayBeDegrees) {
       throw bad(
           "its coordinates may be degrees, or be in the file's system %d; write SRID=4326; or SRID=%d; before it"
               .formatted(system, system));

@@ -65,7 +65,11 @@ final class FlatGeobufInput {
       List<String> values = values(feature, header);
       visitor.row(
           new InputRow(
-              "feature " + ++count, values, () -> shape(feature, header, srid), values::toString));
+              "feature " + ++count,
+              values,
+              () -> shape(feature, header, srid),
+              () -> srid,
+              values::toString));
     }
     if (count < header.featuresCount()) {
       throw new EOFException(

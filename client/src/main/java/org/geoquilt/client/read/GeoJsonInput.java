@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import java.io.FilterInputStream;
@@ -21,7 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
@@ -41,9 +42,30 @@ final class GeoJsonInput {
   private final RowVisitor visitor;
   private long features;
 
-  GeoJsonInput(InputOptions hints, RowVisitor visitor) {
+  /** The members of a feature, such as its id, that a property has contradicted so far. */
+  private final Set<String> contradicted = new HashSet<>();
+
+  private final Supplier<Set<String>> contradictedInFile;
+
+  GeoJsonInput(InputOptions hints, RowVisitor visitor, Supplier<Set<String>> contradictedInFile) {
     this.hints = hints;
     this.visitor = visitor;
+    this.contradictedInFile = contradictedInFile;
+  }
+
+  /** Returns the members of features that a property of their name contradicts in any feature. */
+  static Set<String> contradictedMembers(InputStream in, InputOptions hints) throws IOException {
+    RowVisitor idle =
+        new RowVisitor() {
+          @Override
+          public void heading(Heading heading) {}
+
+          @Override
+          public void row(InputRow row) {}
+        };
+    GeoJsonInput survey = new GeoJsonInput(hints, idle, Set::of);
+    survey.read(in);
+    return survey.contradicted;
   }
 
   void read(InputStream in) throws IOException {
@@ -129,37 +151,53 @@ final class GeoJsonInput {
   }
 
   private void feature(int line, JsonNode feature, int srid) {
-    Map<String, JsonNode> properties = new LinkedHashMap<>();
-    if (feature.has("id")) {
-      properties.put("id", feature.get("id"));
-    }
-    // JSON-FG keeps a feature's date beside its properties.
-    if (feature.path("time").isObject()) {
-      properties.put("time", feature.get("time"));
+    List<Column> fields = new ArrayList<>();
+    List<String> values = new ArrayList<>();
+    valuesOf(feature)
+        .forEach(
+            (name, value) -> {
+              fields.add(new Column(name, typeOf(value)));
+              values.add(text(value));
+            });
+    visitor.heading(Heading.ofFeatures(fields));
+    String place = "line " + line + " (feature " + ++features + ")";
+    visitor.row(
+        new InputRow(
+            place,
+            values,
+            () -> shape(feature, srid),
+            () -> srid(feature, srid),
+            feature::toString));
+  }
+
+  /** Returns a feature's properties, its id, and the date that JSON-FG keeps beside them. */
+  private Map<String, JsonNode> valuesOf(JsonNode feature) {
+    Map<String, JsonNode> values = new LinkedHashMap<>();
+    List<String> displaced = new ArrayList<>();
+    for (String member : List.of("id", "time")) {
+      if (member.equals("id") ? feature.has(member) : feature.path(member).isObject()) {
+        JsonNode own = feature.get(member);
+        JsonNode property = feature.path("properties").get(member);
+        boolean isDisplaced =
+            property == null
+                ? contradictedInFile.get().contains(member)
+                : !own.isNull() && !text(own).equals(text(property));
+        if (isDisplaced) {
+          contradicted.add(member);
+        }
+        values.put(member, isDisplaced ? NullNode.getInstance() : own);
+        if (isDisplaced && !(member.equals("id") && hints.values().round())) {
+          displaced.add(member);
+        }
+      }
     }
     feature
         .path("properties")
         .properties()
-        .forEach(each -> properties.put(each.getKey(), each.getValue()));
-    List<Column> fields = new ArrayList<>();
-    List<String> values = new ArrayList<>();
-    BiConsumer<String, JsonNode> add =
-        (name, value) -> {
-          fields.add(new Column(name, typeOf(value)));
-          values.add(text(value));
-        };
-    properties.forEach(add);
-    if (feature.hasNonNull("id")
-        && !text(feature.get("id")).equals(text(properties.get("id")))
-        && !hints.values().round()) {
-      add.accept(unusedName("feature_id", properties), feature.get("id"));
-    }
-    if (feature.path("time").isObject() && !feature.get("time").equals(properties.get("time"))) {
-      add.accept(unusedName("feature_time", properties), feature.get("time"));
-    }
-    visitor.heading(Heading.ofFeatures(fields));
-    String place = "line " + line + " (feature " + ++features + ")";
-    visitor.row(new InputRow(place, values, () -> shape(feature, srid), feature::toString));
+        .forEach(each -> values.put(each.getKey(), each.getValue()));
+    displaced.forEach(
+        member -> values.put(unusedName("feature_" + member, values), feature.get(member)));
+    return values;
   }
 
   private static String unusedName(String wanted, Map<String, JsonNode> properties) {

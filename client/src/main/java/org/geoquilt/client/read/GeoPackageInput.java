@@ -133,6 +133,7 @@ final class GeoPackageInput {
               "feature " + count,
               values,
               () -> blob == null ? null : shape(blob, srid),
+              () -> srid,
               values::toString));
     }
   }

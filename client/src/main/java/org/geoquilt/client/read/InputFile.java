@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -52,6 +53,9 @@ public final class InputFile {
   private final Spellings spellings;
   private final Supplier<Heading> wholeHeading =
       Suppliers.memoize(() -> isGeoJson() ? headingOfAllFeatures() : firstHeading());
+
+  private final Supplier<Set<String>> contradictedMembers =
+      Suppliers.memoize(this::findContradictedMembers);
 
   public InputFile(Path path, InputOptions hints) {
     this(SourceFile.of(path), hints);
@@ -204,7 +208,7 @@ public final class InputFile {
       } else if (start.startsWith("fgb\3")) {
         FlatGeobufInput.read(in, hints, visitor);
       } else if (GEOJSON.matcher(start).lookingAt()) {
-        new GeoJsonInput(hints, visitor).read(in);
+        new GeoJsonInput(hints, visitor, contradictedMembers).read(in);
       } else if (XML.matcher(start).lookingAt() || (start.contains("\0") && !hasWideCharacters())) {
         throw new IllegalArgumentException(
             "not a Shapefile (.shp), GeoPackage, GeoParquet, FlatGeobuf, CSV or GeoJSON; give --encoding"
@@ -238,6 +242,14 @@ public final class InputFile {
     } catch (IOException _) {
       // The reading of the file reports it.
       return false;
+    }
+  }
+
+  private Set<String> findContradictedMembers() {
+    try (InputStream in = open()) {
+      return GeoJsonInput.contradictedMembers(in, hints);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

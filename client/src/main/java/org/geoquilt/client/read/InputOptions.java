@@ -106,7 +106,7 @@ public record InputOptions(
   }
 
   /** The SRID of a file that must be in longitude and latitude unless the user says otherwise. */
-  public int sridOrLonLat() {
+  int sridOrLonLat() {
     return srid == null ? Geometries.WGS_84 : srid;
   }
 

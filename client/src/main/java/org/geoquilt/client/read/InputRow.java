@@ -1,6 +1,7 @@
 package org.geoquilt.client.read;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -15,7 +16,7 @@ import org.locationtech.jts.geom.Geometry;
  *     and then the values mean nothing
  * @param original the row as nearly as text can show it
  * @param doubtful the position of a value that, if it is bad, shows that the file was cut; or -1
- * @param system gives the SRID that the file declares for shapes among the values, or null
+ * @param system gives the SRID of shapes among the values that name none
  */
 public record InputRow(
     String place,
@@ -23,9 +24,14 @@ public record InputRow(
     Supplier<Geometry> shape,
     Supplier<String> original,
     int doubtful,
-    Supplier<Integer> system) {
-  InputRow(String place, List<String> values, Supplier<Geometry> shape, Supplier<String> original) {
-    this(place, values, shape, original, -1, () -> null);
+    IntSupplier system) {
+  InputRow(
+      String place,
+      List<String> values,
+      Supplier<Geometry> shape,
+      IntSupplier system,
+      Supplier<String> original) {
+    this(place, values, shape, original, -1, system);
   }
 
   /** Returns this row with a check that throws SqlException if it is bad. */

@@ -4,11 +4,10 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 
-/** The parts of ISO 8859 that PostgreSQL has and Java lacks. They can only be read. */
-final class LatinCharset extends Charset {
+/** The parts of ISO 8859 that PostgreSQL has and Java lacks. */
+final class LatinCharset extends ReadOnlyCharset {
   static final Charset NORDIC =
       new LatinCharset(
           "ISO-8859-10",
@@ -26,7 +25,7 @@ final class LatinCharset extends Charset {
   private final String ownCharacters;
 
   private LatinCharset(String name, String ownCharacters) {
-    super(name, null);
+    super(name);
     this.ownCharacters = ownCharacters;
   }
 
@@ -42,20 +41,5 @@ final class LatinCharset extends Charset {
         return in.hasRemaining() ? CoderResult.OVERFLOW : CoderResult.UNDERFLOW;
       }
     };
-  }
-
-  @Override
-  public boolean contains(Charset other) {
-    return equals(other);
-  }
-
-  @Override
-  public boolean canEncode() {
-    return false;
-  }
-
-  @Override
-  public CharsetEncoder newEncoder() {
-    throw new UnsupportedOperationException(name() + " can only be read");
   }
 }

@@ -137,7 +137,7 @@ public record ShapeColumns(
           }
         };
     return new InputRow(
-        place, ordered, () -> shape(place, values), original, -1, () -> coordinates.sridOf(values));
+        place, ordered, () -> shape(place, values), () -> coordinates.sridOf(values), original);
   }
 
   /** Returns the file's field for each of a row's values. */

@@ -91,6 +91,7 @@ final class ShapefileInput {
                 "feature " + number,
                 values.get(),
                 () -> ShapefileGeometry.decode(shape, srid),
+                () -> srid,
                 values.get()::toString));
       }
     }

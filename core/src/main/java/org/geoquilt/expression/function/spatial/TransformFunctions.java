@@ -26,8 +26,8 @@ public final class TransformFunctions {
   public static final String WITH_ADDED_SYSTEMS = "transform_with_systems";
 
   /**
-   * A shape as a {@link MapTracer} traces it. The other arguments are the added systems, and the
-   * window's west, south, east and north.
+   * A shape as a {@link MapTracer} traces it. The other arguments are the added systems, the
+   * window's west, south, east and north, and whether edges are great circles.
    */
   public static final String ON_MAP = "geoquilt_shape_on_map";
 
@@ -35,7 +35,7 @@ public final class TransformFunctions {
 
   public static void defineIn(FunctionRegistry registry) {
     registry
-        .define(ON_MAP, GEOMETRY, Type.TEXT_ARRAY, DOUBLE, DOUBLE, DOUBLE, DOUBLE)
+        .define(ON_MAP, GEOMETRY, Type.TEXT_ARRAY, DOUBLE, DOUBLE, DOUBLE, DOUBLE, Type.BOOLEAN)
         .kernel(call -> PointKernels.of(new OnMap()::placeAll).of(call))
         .remembers(GEOMETRY, () -> new OnMap()::trace);
     for (Type target : List.of(INTEGER, TEXT)) {
@@ -60,7 +60,8 @@ public final class TransformFunctions {
   /** Keeps its latest tracer, for one thread. */
   private static final class OnMap {
     private final LastValueCache<List<Object>, MapTracer> tracer =
-        new LastValueCache<>(key -> new MapTracer(key.getFirst(), (Box) key.getLast()));
+        new LastValueCache<>(
+            key -> new MapTracer(key.getFirst(), (Boolean) key.get(1), (Box) key.getLast()));
 
     Geometry trace(Arguments row) {
       return tracerFor(row.shape(0).getSRID(), row).trace(row.shape(0));
@@ -75,6 +76,7 @@ public final class TransformFunctions {
       return tracer.of(
           List.of(
               AddedDefinitions.definitionAmong(row.array(1), srid),
+              row.truth(6, false),
               new Box(row.real(2), row.real(3), row.real(4), row.real(5))));
     }
   }
