@@ -6,8 +6,8 @@
 
 **Cause.** A closed table looks empty, and `NOT IN` an empty list holds for every row.
 
-**Fix.** A restore also closes each table whose policies read one that it has closed, be it through views and functions, and names it.
+**Fix.** A restore also closes each table whose policies read one that it has closed, be it through views and functions, and names it. Such a view gets `security_invoker`, also in a snapshot that comes back closed, which an independent test showed to be needed (`restored-snapshot-opens-a-negated-view`).
 
-**Test.** `RestoreBesideOthersTest.testTableWhosePolicyReadsAClosedOneIsClosedToo` failed without the fix.
+**Test.** `RestoreBesideOthersTest.testTableWhosePolicyReadsAClosedOneIsClosedToo` and `testViewThatReadsAClosedTableRunsAsItsReader` failed without the fix.
 
-**Cost.** One more read of `system.definitions` in a restore. `system.restore_table` brings back one table, and does not look at the policies of others.
+**Cost.** Harmless views over a closed table lose their owner's rights too. One more read of `system.definitions` in a restore. `system.restore_table` brings back one table, and does not look at the policies of others.

@@ -180,12 +180,29 @@ public final class PastSnapshot {
         hasSameRoles
             && version >= present.rightsSince()
             && objects.values().stream().allMatch(this::isGuardedAsThen);
+    Set<Long> readersOfClosed = new HashSet<>();
+    for (Table table : namespace.tables()) {
+      if (!keepsRights
+          && !objects.getOrDefault(table.oid(), table).protection().policies().isEmpty()) {
+        addReaders(table, namespace, readersOfClosed);
+      }
+    }
     return definitions
         .withVersion(version)
         .withNamespace(
             namespace.replace(
                 List.of(),
-                namespace.tables().stream().map(table -> forDump(table, keepsRights)).toList()));
+                namespace.tables().stream()
+                    .map(table -> forDump(table, keepsRights, readersOfClosed))
+                    .toList()));
+  }
+
+  private static void addReaders(Relation relation, Namespace namespace, Set<Long> readers) {
+    for (Relation user : namespace.dependents(relation.oid())) {
+      if (readers.add(user.oid())) {
+        addReaders(user, namespace, readers);
+      }
+    }
   }
 
   /** A table's later grants do not count, since a dump leaves them out. */
@@ -198,9 +215,13 @@ public final class PastSnapshot {
             || then.protection().grants().containsAll(today.protection().grants()));
   }
 
-  private CatalogObject forDump(Table table, boolean keepsRights) {
+  /** A closed table looks empty, so a view that hides what it lists must run as its reader. */
+  private CatalogObject forDump(Table table, boolean keepsRights, Set<Long> readersOfClosed) {
     Protection then = objects.getOrDefault(table.oid(), table).protection();
-    Protection today = table.protection();
+    Protection today =
+        table.kind() == RelationKind.VIEW && readersOfClosed.contains(table.oid())
+            ? table.protection().with(Protection.Option.SECURITY_INVOKER, true)
+            : table.protection();
     return table.withRights(
         table.owner(),
         new Protection(

@@ -1,6 +1,7 @@
 package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
@@ -15,6 +17,7 @@ import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks restores of a snapshot or a table into a cluster that has gone on since. */
 class RestoreBesideOthersTest extends RestoreFixture {
@@ -115,6 +118,40 @@ class RestoreBesideOthersTest extends RestoreFixture {
       reader.run("SET ROLE reader");
       assertThat(reader.run("TABLE t")).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testViewThatReadsAClosedTableRunsAsItsReader(boolean ofSnapshot) throws Exception {
+    sql.run("DROP ROLE IF EXISTS clerks, guards; CREATE ROLE clerks; CREATE ROLE guards");
+    sql.run(
+        """
+        CREATE TABLE rare AS SELECT 2 AS id; ALTER TABLE rare ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY listed ON rare USING (true); CREATE POLICY kept ON rare TO clerks USING (true);
+        CREATE TABLE t AS SELECT generate_series(1, 2) AS id; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW common AS SELECT id FROM t WHERE id NOT IN (SELECT id FROM rare);
+        ALTER TABLE t OWNER TO guards; ALTER VIEW common OWNER TO guards
+        """);
+    sql.run("GRANT reader TO guards");
+    backUpWithSnapshot("CREATE POLICY more ON rare USING (false)");
+    sql.run("DROP VIEW common; DROP TABLE t, rare");
+    sql.run("DROP ROLE clerks");
+    restore(ofSnapshot ? "s" : null, "rare", "t", "common");
+
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("SET ROLE reader");
+      assertThat(reader.run("TABLE common")).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "renamed-table-keeps-a-restore-out", failsWith = "already exists")
+  void testTableComesBackBesideItsRenamedSelf() throws Exception {
+    sql.run("CREATE TABLE t (id serial)");
+    trip.backUp(backup);
+    sql.run("ALTER TABLE t RENAME TO spoilt");
+
+    assertThatCode(() -> restore(null, "t")).doesNotThrowAnyException();
   }
 
   @Test

@@ -74,7 +74,7 @@ record LaterLoads(Connection connection, Manifest backup) {
                 "the backup lacks %d labelled loads that have no table. Their labels are free, so send them again",
                 later.stream().filter(stays.negate()).toList()),
             remark(
-                "the backup lacks %d labelled loads that have no table. Their labels stay committed, since other tables may have their rows. Send those that are lost under new ones",
+                "the backup lacks %d labelled loads that have no table. Their labels stay committed, since other tables may have their rows. Send those that are lost under new ones, and with the last load of a producer those before it",
                 later.stream().filter(stays).toList()),
             remark(
                 "%d producers keep lower numbers than the backup has. If they are the same feeds, their loads are stored up to",

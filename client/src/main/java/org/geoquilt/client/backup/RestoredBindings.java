@@ -121,7 +121,9 @@ final class RestoredBindings {
     return remarks;
   }
 
-  /** A closed table looks empty, so a policy that hides what it lists would hide nothing. */
+  /**
+   * A closed table looks empty, so a policy or view that hides what it lists would hide nothing.
+   */
   private static List<String> closeReadersOfClosed(Connection connection, Manifest restored)
       throws SQLException {
     Set<String> guarded = new HashSet<>();
@@ -135,7 +137,7 @@ final class RestoredBindings {
       if (each.kind().equals("broken policy")
           || (each.isPolicy() && !withPolicies.contains(each.name()))) {
         waiting.add(each.name());
-      } else if (each.isPolicy()) {
+      } else if (each.isPolicy() || each.kind().equals("view")) {
         guarded.add(each.name());
       }
     }
