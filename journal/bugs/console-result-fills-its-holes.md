@@ -6,7 +6,7 @@
 
 **Cause.** All holes went to the first copy of the shell, which serves a tile but not GeoJSON.
 
-**Fix.** With several copies, the holes are cut out by an overlay.
+**Fix.** With several copies, the holes are cut out of each by an overlay, also beyond 180°, since the page repeats the world.
 
 **Test.** `ConsoleTest.testResultAcrossTheDateLineKeepsItsHoleOnBothSides` failed without the fix.
 

@@ -130,14 +130,16 @@ public final class MapTracer {
 
   private List<Geometry> lines(List<Coordinate> path) {
     List<Coordinate> line = path.size() == 1 ? List.of(path.getFirst(), path.getFirst()) : path;
-    return copiesInWindow(line).stream().<Geometry>map(FACTORY::createLineString).toList();
+    return copiesIn(window, line).stream().<Geometry>map(FACTORY::createLineString).toList();
   }
 
   private List<Geometry> polygons(Polygon polygon) {
-    List<List<CoordinateSequence>> rings =
-        Geometries.rings(polygon).stream().map(ring -> copiesInWindow(close(ring))).toList();
-    List<CoordinateSequence> shells = rings.getFirst();
-    List<CoordinateSequence> holes = rings.stream().skip(1).flatMap(List::stream).toList();
+    List<CoordinateSequence> rings = Geometries.rings(polygon);
+    List<CoordinateSequence> shells = copiesIn(window, close(rings.getFirst()));
+    // A map that repeats the world also shows what of a copy lies beyond the window.
+    Box reach = shells.size() > 1 ? window.widen(360, 0) : window;
+    List<CoordinateSequence> holes =
+        rings.stream().skip(1).flatMap(ring -> copiesIn(reach, close(ring)).stream()).toList();
     if (shells.size() == 1) {
       return List.of(
           Geometries.polygon(FACTORY, Stream.concat(shells.stream(), holes.stream()).toList()));
@@ -175,12 +177,12 @@ public final class MapTracer {
     return path;
   }
 
-  private List<CoordinateSequence> copiesInWindow(List<Coordinate> path) {
+  private List<CoordinateSequence> copiesIn(Box reach, List<Coordinate> path) {
     Box box = Box.EMPTY;
     for (Coordinate place : path) {
       box = box.union(new Box(place.x, place.y, place.x, place.y));
     }
-    return turnsInto(box, maxTurns, window).stream()
+    return turnsInto(box, maxTurns, reach).stream()
         .map(turn -> path.stream().map(place -> new Coordinate(place.x - turn, place.y)).toList())
         .map(copy -> Geometries.vertices(copy, Dimensions.XY))
         .toList();

@@ -638,6 +638,6 @@ class ConsoleTest {
         "SELECT 'POLYGON((170 0, -170 0, -170 9, 170 9, 170 0), (-175 2, -173 2, -173 4, -175 2), (173 2, 175 2, 175 4, 173 2))'::geography";
     assertThat(rows(run(sql)).getFirst().findPath("coordinates"))
         .map(JsonNode::size)
-        .containsExactly(2, 2);
+        .containsExactly(3, 3);
   }
 }
