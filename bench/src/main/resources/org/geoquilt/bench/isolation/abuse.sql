@@ -58,5 +58,7 @@ DECLARE c CURSOR WITH HOLD FOR SELECT * FROM sightings s, reserves r;
 FETCH 1000 FROM c;
 COMMIT
 -- unread_copies: 100 stalling
+COPY (SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1)) TO STDOUT
+-- unread_shards: 100 stalling
 SET geoquilt.result_shard = '1/1';
 COPY (SELECT * FROM sightings s JOIN parcels p ON ST_DWithin(s.geom, p.geom, 0.1)) TO STDOUT
