@@ -20,7 +20,7 @@
 ## The formats' public test files
 
 At 443525f8, 112 files of parquet-testing, GeoParquet, FlatGeobuf and pyshp were loaded, and each column was compared with pyarrow's or GDAL's.
-Files over 3 MB, encrypted ones, shredded variants and the sets of bad data were left out. There was no GeoPackage among them.
+Files over 3 MB, encrypted ones, shredded variants and the sets of bad data were left out.
 
 | files | outcome |
 |--:|---|
@@ -28,6 +28,9 @@ Files over 3 MB, encrypted ones, shredded variants and the sets of bad data were
 | 9 | They loaded, but could not be compared. Python failed on seven, and pyarrow gave no rows for two files with empty pages. |
 | 6 | They were refused for a value: Latin-1 without a `.cpg`, a Z of NaN, nanoseconds, a triangle, invalid JSON, and invalid WKB. |
 | 5 | They were refused as a whole: the encoding ALP, two annotations on other physical types, a malformed dictionary, and FlatGeobuf 2. |
+
+At 1871b17d, 26 layers of 11 GeoPackages of the OGC's test suite `ets-gpkg12` were loaded. In 22, each column had the same values as in GDAL, 99,117 in all.
+One was refused for a shape with too few points, and three for fractions in a column that is declared `INTEGER`. Curves and sets of bad data were left out.
 
 ## Files as people save them
 
