@@ -14,8 +14,8 @@ import org.geoquilt.tiling.Layout;
  * brought back.
  */
 final class DiskShortage {
-  /** History that takes less than this share of the wanted space is not worth giving up. */
-  private static final double LEAST_HISTORY = 0.05;
+  /** History that would add no more than this share to the room is not worth giving up. */
+  private static final double LEAST_HISTORY = 0.1;
 
   private final Supplier<Map<String, DiskSurvey.Use>> survey;
 
@@ -36,12 +36,15 @@ final class DiskShortage {
   }
 
   private static boolean isFull(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes)
-        < node.wantedBytes();
+    return roomOf(node, all) < node.wantedBytes();
+  }
+
+  private static long roomOf(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes);
   }
 
   private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return onDiskOf(node, all, DiskSurvey.Use::historyBytes) >= LEAST_HISTORY * node.wantedBytes();
+    return onDiskOf(node, all, DiskSurvey.Use::historyBytes) > LEAST_HISTORY * roomOf(node, all);
   }
 
   private static long onDiskOf(
