@@ -16,12 +16,12 @@ An independent reading of release 0.3's documents found 21 contradictions. "Trie
 | 10 | A `REVOKE` reaches running queries. | The loss of a role did, and the loss of a table's grant [now does](bugs/revoke-spares-running-queries.md). | It holds, within about a second. |
 | 11 | Nothing is ignored. | Tried: `ANALYZE`, `VACUUM`, `CACHE` and `work_mem` are accepted, and so is `OWNER TO` a missing role. | The first four change no answer. The last warns, so that dumps load. |
 | 12 | The past reads as it did, for a day. | Tried: a restricted role gets 42501, and no partial answer. Full disks still shorten history. | The first half holds. Keeping history on full disks would refuse all loads. |
-| 13 | Deleted rows keep their space for a day. | It takes one to two days. | **Open.** Only the changelog of 0.3 says one. |
+| 13 | Deleted rows keep their space for a day. | It takes one to two days. | Deleted rows are merged into archives, each of which expires whole with its newest row, since that needs no free space on a full disk. The manual says one to two days, and only the changelog of 0.3 says one. **Open**, without a test. |
 | 14 | A restore keeps policies and the audit. | Tried: a whole restore keeps the policy. With `--snapshot`, the table came back closed. | A snapshot now [brings its rights](bugs/restored-snapshot-lacks-its-rights.md), unless roles, owners or policies changed before the backup. `SelectiveRestoreTest` covers the audit. |
 | 15 | Filters keep SRIDs apart. | Tried with an equality, a range, a list and `ST_SRID`. | It holds. |
 | 16 | A load keeps every value or fails. | A Shapefile has no checksum. | A damaged coordinate cannot be told from a true one. |
 | 17 | Work is equal, and only ids and totals travel. | Exchanges move rows, and the busiest of 400 workers has twice the mean. | **Open**, as `work-is-not-equal` and `some-questions-do-not-scale`. |
-| 18 | Every release's data gives the same answers. | Some types and generated columns of release 0.1 change. | **Open.** No fix was tried. |
+| 18 | Every release's data gives the same answers. | Some types and generated columns of release 0.1 change. | No fix is possible: 0.1 stored a `varchar[]` as a `text[]`, and its backups lack the values of generated columns. An upgrade in place keeps those values. |
 | 19 | Nodes are warm before they get queries. | They warm up for at most a minute. | **Open**, as `slow-cold-start`. |
 | 20 | Five coordinators can lose two. | Tried: a load committed without two, and one of them then rejoined. | It holds, and the page on failures says so. |
 | 21 | CSV may have bars and no geometry. | Tried: it loads. | It holds, and the help says so. |

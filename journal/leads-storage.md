@@ -22,7 +22,7 @@ Independent tests left these leads at 7e613a31.
 | `system.loads` lacks a restored producer's loads | No bug: a producer keeps only its number. |
 | A user's `pg_views` of 0.2 is hidden after the upgrade | Reproduced. PostgreSQL's search path does the same, and `public.pg_views` has the rows. |
 | A view of a user's `pg_indexes` in a backup of 0.1 | Reproduced, and [mended](bugs/earlier-view-reads-a-later-catalog.md). |
-| A serial of 0.2 without its default leaves an unowned sequence | Reproduced, and open without a test. That release kept only the sequence's name and number. |
+| A serial of 0.2 without its default leaves an unowned sequence | Reproduced, and [open](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
 
 These were not tried:
 

@@ -16,3 +16,5 @@ To delete the whole range would bring back the loss of a last copy.
 **Test.** `CopyPinsTest.aPartThatOutlivedAForcedRecoveryCanBeCollected` failed without the fix.
 
 **Cost.** The catalog has one more small entry. A load that was aborted during the fault cannot be told from one that only the missing copy committed, so its parts still stay, like the rows in `abandoned/`.
+
+**Still open.** `CopyPinsTest.testPartOfALoadThatAForcedRecoveryAbortedCanBeCollected` is expected to fail. The surviving catalog is the same whether the missing copy committed such a load or not, so deleting its parts could delete the only copy of acknowledged rows. No fix was tried for that reason.

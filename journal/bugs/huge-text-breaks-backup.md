@@ -15,4 +15,5 @@ With a worker's heap of 1 GiB, a text of 140 MiB from release 0.3 was then backe
 
 **Cost.** Rows between a sixteenth and a quarter of the heap are now refused. Each written text and shape is asked for its length.
 
-**Still open for release 0.3's rows.** A huge value now goes straight into its message, and a batch of over a fifth of the heap is not cut. But the text, its batch and the reply are still three copies, and `faults/cases/huge-row-of-0.3-stops-a-backup` still fails with 230 MiB in 1 GiB. The error asks for a larger heap.
+**Still open for release 0.3's rows.** A huge value now goes straight into its message, and a batch of over a fifth of the heap is not cut. But the text, its batch and the reply are still three copies, and `faults/cases/huge-row-of-0.3-stops-a-backup` can still fail with 230 MiB in 1 GiB. The error asks for a larger heap.
+That size is on the edge: of ten later runs, with no change to that path, one failed in the backup and nine held. The five of them that were to trace the failing allocation all held, so no further copy was removed. Any larger row needs values that travel in pieces. No test is marked, since it needs release 0.3 and does not fail every time.

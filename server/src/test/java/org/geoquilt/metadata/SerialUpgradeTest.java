@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
@@ -67,5 +68,17 @@ class SerialUpgradeTest {
     kept.addEntriesBuilder().setName("gone_id_seq").setLast(9);
     entries.put(CatalogEntries.escapedPath(CatalogEntries.NOTES, "sequences"), kept.build());
     assertThat(upgraded()).containsExactly("gone_id_seq 10 false");
+  }
+
+  @Test
+  @KnownBug(name = "serial-of-0.2-leaves-an-unowned-sequence", failsWith = "t_id_seq 10 false")
+  void testColumnThatLostItsDefaultStillOwnsItsSequence() {
+    CatalogProto.KeptSequences.Builder kept = CatalogProto.KeptSequences.newBuilder();
+    kept.addEntriesBuilder().setName("t_id_seq").setLast(9);
+    entries.put(CatalogEntries.escapedPath(CatalogEntries.NOTES, "sequences"), kept.build());
+    Column plain = new Column("id", Type.INTEGER, List.of(), true, false);
+
+    assertThat(upgraded(new Table(101, "t", List.of(plain), List.of())))
+        .containsExactly("t_id_seq 10 true");
   }
 }

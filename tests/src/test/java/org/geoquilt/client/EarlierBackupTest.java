@@ -133,8 +133,8 @@ class EarlierBackupTest extends RestoreFixture {
         "CREATE VIEW v (\"position\", kind, name, sql, note) AS"
             + " select * , 'mine' as note from system . definitions where name = 'v'");
     restore();
-    sql.run("ALTER VIEW v OWNER TO CURRENT_USER");
     trip.run(backup.resolve("again"));
+    sql.run("ALTER VIEW v OWNER TO CURRENT_USER");
     assertThat(sql.run("SELECT kind, name, note FROM v"))
         .containsExactly("view|v|mine", "rights|v|mine");
     assertThat(sql.failure("SELECT types FROM v")).isEqualTo("42703");
