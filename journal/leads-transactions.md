@@ -29,6 +29,8 @@ These were seen once in release 0.3 or after it, or only read.
 | Under `REPEATABLE READ`, an `INSERT` that has waited for a rename answers by the old names | Its commit fails with 40001, and nothing is stored |
 | Under `REPEATABLE READ`, a shared probe of a later snapshot lets a block see a key twice | Unchanged. By reading, the other row has then been deleted since the snapshot, so no key is stored twice. PostgreSQL accepts such an `INSERT` too |
 | An `INSERT` waits for a key that a waiting `UPDATE` would write | Unchanged. It is the price of [a fair queue](lock-queues.md) |
+| `INSERT ...; UPDATE ...` in one message gets 40P01 beside a block that truncates and then alters | Open, as `passing-insert-deadlocks-with-a-reload`. The `INSERT` [passes the reload](bugs/feed-waits-for-a-reload.md) and keeps its lock, so the deadlock is real here, though PostgreSQL has none. Nothing is stored, and `LockWaitsTest.testMessageThatBeginsWithAnInsertCommitsBesideAReload` is expected to fail |
+| A `TRUNCATE` does not wait for a block that began with `INSERT ...; BEGIN` | Unchanged. That `INSERT` counts as a lone one, and its rows outlive the truncation |
 
 ## The other differences in the isolation specs
 

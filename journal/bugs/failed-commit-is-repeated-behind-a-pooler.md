@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Still open** for two clients of one name. The server then gets the very same messages as from QGIS saving twice, so it cannot answer them differently, and a lost edit is worse than a needless error. A client that sends `BEGIN` first is never affected.
-`testLostBlockSparesTheNextClientOfAPooler` is expected to fail.
+`testLostBlockSparesTheNextClientOfAPooler` is expected to fail, as is `PooledLabelsTest.testLostBlockDoesNotFailTheCommitOfTheNextClient`, which runs PgBouncer.

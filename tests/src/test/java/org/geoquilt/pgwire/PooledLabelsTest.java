@@ -59,7 +59,7 @@ class PooledLabelsTest {
   }
 
   @Test
-  @KnownBug(name = "failed-commit-reaches-the-next-client", failsWith = "40000")
+  @KnownBug(name = "failed-commit-is-repeated-behind-a-pooler", failsWith = "40000")
   void testLostBlockDoesNotFailTheCommitOfTheNextClient() throws Exception {
     List<String> stored =
         rowsAfter(

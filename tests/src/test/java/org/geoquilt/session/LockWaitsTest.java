@@ -613,6 +613,17 @@ class LockWaitsTest {
     assertThat(rowsOf("large")).isEqualTo("1|5 2|7");
   }
 
+  @Test
+  @KnownBug(name = "passing-insert-deadlocks-with-a-reload", failsWith = "deadlock detected")
+  void testMessageThatBeginsWithAnInsertCommitsBesideAReload() throws Exception {
+    ann.run("BEGIN; TRUNCATE plain");
+    Future<?> waiting =
+        startWaiting(bob, "INSERT INTO plain VALUES (3, 3); UPDATE plain SET n = 4", 1);
+    ann.run("ALTER TABLE plain ADD m int DEFAULT 0; COMMIT");
+    waiting.get();
+    assertThat(rowsOf("plain")).isEqualTo("3|4|0");
+  }
+
   /** The INSERT is kept open by a later statement of its message, which waits for a row. */
   @Test
   void testDefinitionWaitsForAnInsertOutsideABlock() throws Exception {

@@ -63,6 +63,8 @@ class ReloadsTest {
           TRUNCATE wells | SET LOCAL geoquilt.small_write_rows = 0; DELETE FROM wells WHERE depth > 5
           TRUNCATE wells | DELETE FROM wells WHERE depth > 5; ALTER TABLE wells ADD id serial
           TRUNCATE wells | INSERT INTO wells VALUES (3), (4); UPDATE wells SET depth = 8 WHERE depth = 7
+          TRUNCATE wells | ALTER TABLE wells ADD note text, DROP depth; ALTER TABLE wells ADD depth int
+          TRUNCATE wells | ALTER TABLE wells ADD note text, DROP depth, ADD depth int
           TRUNCATE wells | TRUNCATE wells
           TRUNCATE wells | DROP TABLE wells
           TRUNCATE wells | ALTER TABLE wells ALTER depth TYPE bigint USING -depth

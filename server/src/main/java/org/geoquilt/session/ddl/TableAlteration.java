@@ -37,8 +37,11 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
       alter.changes().forEach(change -> change.accept(builder));
       DependentViews dependents = new DependentViews(context);
       dependents.requireUnaffected(table, builder.table());
-      if (builder.retypes()) {
+      boolean dropsColumn = !builder.table().columnIds().ids().containsAll(table.columnIds().ids());
+      if (builder.retypes() || dropsColumn) {
         context.transaction().guards().checkCanUpdate(table);
+      }
+      if (builder.retypes()) {
         context.noteRowsOf(table);
       }
       dependents.keepRestorable(
