@@ -1,7 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import java.util.List;
-import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.tiling.Tile;
@@ -16,13 +16,14 @@ final class LoadRefusal {
    * @param failures those of the tile's replicas
    * @param reached whether any replica has answered as up to date
    * @param behind the replicas that have answered, but lack committed rows
+   * @param lost the tables that have rows in a tile which these replicas have lost
    */
   static SqlException of(
       Tile tile,
       List<SqlException> failures,
       boolean reached,
       List<String> behind,
-      Snapshot latest) {
+      List<Table> lost) {
     for (SqlException failure : failures) {
       if (failure.state() == SqlState.DISK_FULL) {
         return failure;
@@ -39,7 +40,7 @@ final class LoadRefusal {
             + (reached && !behind.isEmpty()
                 ? "; earlier loads have yet to reach " + String.join(", ", behind)
                 : ""),
-        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(tile, latest)),
+        "Nothing was loaded. " + remedy(tile) + (reached ? "" : lastResort(lost)),
         null);
   }
 
@@ -49,13 +50,9 @@ final class LoadRefusal {
         : "Check " + String.join(", ", tile.replicas()) + ", then load again.";
   }
 
-  /** Names the tables that keep the tile from being given to other workers. */
-  private static String lastResort(Tile tile, Snapshot latest) {
-    List<String> tables =
-        latest.tables().stream()
-            .filter(table -> table.footprint().intersects(tile.cell()))
-            .map(table -> '"' + table.name() + '"')
-            .toList();
+  /** Names the tables that keep the tiles from being given to other workers. */
+  private static String lastResort(List<Table> lost) {
+    List<String> tables = lost.stream().map(table -> '"' + table.name() + '"').toList();
     return tables.isEmpty()
         ? ""
         : " If their disks are gone for good, DROP or TRUNCATE %s, and commit that first."

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
@@ -238,8 +239,21 @@ final class ReplicaTally {
             .map(worker -> stateOf(worker).failure())
             .filter(Objects::nonNull)
             .toList();
-    boolean reached = tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
-    return LoadRefusal.of(tile, failures, reached, behind(tile), latest);
+    List<Tile> lost =
+        layout.tiles().stream()
+            .filter(each -> tile.replicas().containsAll(each.replicas()) && !isReached(each))
+            .toList();
+    return LoadRefusal.of(tile, failures, isReached(tile), behind(tile), tablesIn(lost, latest));
+  }
+
+  private boolean isReached(Tile tile) {
+    return tile.replicas().stream().anyMatch(each -> isCurrent(each, tile));
+  }
+
+  private static List<Table> tablesIn(List<Tile> tiles, Snapshot latest) {
+    return latest.tables().stream()
+        .filter(table -> tiles.stream().anyMatch(tile -> table.footprint().intersects(tile.cell())))
+        .toList();
   }
 
   /** Returns the tile's replicas that have answered, but lack some of its committed rows. */

@@ -166,4 +166,17 @@ class DamageTest {
     return Stream.of(cluster.directory(worker).resolve("segments").toFile().list())
         .anyMatch(name -> name.endsWith(".corrupt"));
   }
+
+  @Test
+  void testRefusedLoadNamesTheTablesOfAllLostTiles() throws SQLException {
+    analyst.run(
+        "CREATE TABLE notes (id bigint); CREATE TABLE far AS SELECT ST_Point(210, 96) AS geom");
+    analyst.run("CREATE TABLE near AS SELECT ST_Point(0, 0) AS geom");
+    analyst.run("CALL system.rebalance()");
+    String[] workers = {"worker-1", "worker-2", "worker-3"};
+    Stream.of(workers).forEach(cluster::kill);
+
+    assertThatThrownBy(() -> analyst.run("INSERT INTO notes VALUES (1)"))
+        .hasMessageContainingAll("\"far\"", "\"near\"", "\"places\"");
+  }
 }
