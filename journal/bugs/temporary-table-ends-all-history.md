@@ -7,7 +7,7 @@
 **Cause.** A worker took only its own scratch files for passing, and the controller never asked whether history took any room.
 
 **Fix.** When the workers report a shortage, the controller asks every worker and gateway what it fills its disk with (`DiskSurvey`). All that belongs neither to a lasting table nor to history counts as free, added up over the nodes that share a file system.
-History gives way only if the disks are still short, and only while it would add a tenth to the room there. A first rule asked for a twentieth of the wanted space, and so kept a small history on a disk without any room. `HistoryOnDisksTest` and `SickWorkerTest` failed for that.
+History gives way only if the disks are still short, and only while it takes a twentieth of the wanted space there, or a tenth of the room. The former alone kept a small history on a disk without any room. `HistoryOnDisksTest` and `SickWorkerTest` failed for that. With the latter alone, `passing-rows-end-a-large-history` failed.
 
 Refusing temporary rows on a short disk lost, since a cluster that is four fifths full could then run no query that spills. So did discounting every recent rise in the use of the disk, which would have hidden the lasting rows of other workers on it.
 

@@ -14,8 +14,11 @@ import org.geoquilt.tiling.Layout;
  * brought back.
  */
 final class DiskShortage {
-  /** History that would add no more than this share to the room is not worth giving up. */
-  private static final double LEAST_HISTORY = 0.1;
+  /**
+   * History is worth giving up if it takes over this share of the wanted space, or of twice the
+   * room.
+   */
+  private static final double LEAST_HISTORY = 0.05;
 
   private final Supplier<Map<String, DiskSurvey.Use>> survey;
 
@@ -44,7 +47,8 @@ final class DiskShortage {
   }
 
   private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return onDiskOf(node, all, DiskSurvey.Use::historyBytes) > LEAST_HISTORY * roomOf(node, all);
+    return onDiskOf(node, all, DiskSurvey.Use::historyBytes)
+        > LEAST_HISTORY * Math.min(node.wantedBytes(), 2 * roomOf(node, all));
   }
 
   private static long onDiskOf(
