@@ -6,8 +6,8 @@
 
 **Cause.** It was repaired in the plane, unless its file declared spherical edges.
 
-**Fix.** For a geography column, a shape that spans over 180° is repaired only if its file declares planar edges.
+**Fix.** For a geography column, a shape with an edge across the date line is repaired only if its file declares planar edges. A first fix went by the envelope, and so skipped countries with parts on both sides (`make-valid-skips-a-country-at-the-date-line`).
 
-**Test.** `DeclaredPlacesTest.testRepairLeavesAGeographyAcrossTheDateLineAlone` failed without the fix.
+**Test.** `DeclaredPlacesTest.testRepairLeavesAGeographyAcrossTheDateLineAlone` failed without the fix, and `testRepairMendsAGeographyWithPartsOnBothSidesOfTheDateLine` with the first one.
 
 **Cost.** An invalid one of that kind is not repaired.

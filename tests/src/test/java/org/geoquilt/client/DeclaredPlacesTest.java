@@ -618,4 +618,24 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded("geom geometry, goal geometry", NO_HINTS, "ST_SRID(goal)", file))
         .containsExactly("4326");
   }
+
+  @Test
+  void testRepairMendsAGeographyWithPartsOnBothSidesOfTheDateLine() throws Exception {
+    table("geom geography");
+    Path file =
+        file(
+            "geom\n\"MULTIPOLYGON(((170 60,175 65,175 60,170 65,170 60)),((-175 60,-170 60,-170 65,-175 60)))\"\n");
+    workspace.run(workspace.request("t", file).makingValid());
+    assertThat(select("ST_NumGeometries(geom::geometry)")).containsExactly("3");
+  }
+
+  @Test
+  void testFurtherFootprintIsInItsOwnSystem() throws Exception {
+    String columns =
+        "geom geometry, footprintwkt geometry(Point, 4326), geodeticdatum text, footprintsrs text";
+    String text =
+        "lon,lat,geodeticDatum,footprintWKT,footprintSRS\n139.7,35.6,Tokyo,POINT(139.7 35.6),EPSG:4326\n";
+    assertThat(loaded(columns, text, PLACE + ", ST_AsText(footprintwkt, 3)"))
+        .containsExactly(SHIFTED + "|" + UNSHIFTED);
+  }
 }

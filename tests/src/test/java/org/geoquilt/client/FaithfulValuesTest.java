@@ -420,4 +420,13 @@ class FaithfulValuesTest extends FileCases {
         {"type": "Feature", "id": "node/2", "geometry": null, "properties": {"id": "A7"}}""";
     assertThat(loaded(null, features, "feature_id, id")).containsExactly("node/1|", "node/2|A7");
   }
+
+  @Test
+  void testRoundingKeepsTheOnlyIdOfAFeature() throws Exception {
+    String features =
+        """
+        {"type": "Feature", "id": 1, "geometry": null, "properties": {}}
+        {"type": "Feature", "id": 2, "geometry": null, "properties": {"id": 7}}""";
+    assertThat(loaded(null, ROUNDING, "id", file(features))).containsExactly("1", "7");
+  }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
@@ -16,6 +17,7 @@ import org.geoquilt.data.type.TypeModifiers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.GeometryConversions;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.StraightEdges;
 import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Envelope;
@@ -83,7 +85,7 @@ final class ShapeFitter {
     boolean isPlanar =
         column == Type.GEOMETRY
             || declared == Type.GEOMETRY
-            || (declared != Type.GEOGRAPHY && moved.getEnvelopeInternal().getWidth() <= 180);
+            || (declared != Type.GEOGRAPHY && !(makeValid && crossesDateLine(moved)));
     return makeValid && isPlanar && moved.getDimension() == Dimension.A
         ? functions.get().makeValid(moved)
         : moved;
@@ -124,6 +126,17 @@ final class ShapeFitter {
               .formatted(system, system));
     }
     return Optional.of(Geometries.withSrid(shape, system));
+  }
+
+  /** Whether an edge does. One from -180 to 180 is a side of the map instead. */
+  private static boolean crossesDateLine(Geometry shape) {
+    return Geodesy.simpleParts(shape).stream()
+        .flatMap(part -> Geodesy.paths(part).stream())
+        .anyMatch(
+            path ->
+                IntStream.range(1, path.size())
+                    .mapToDouble(at -> Math.abs(path.getX(at) - path.getX(at - 1)))
+                    .anyMatch(span -> span > 180 && span < 360));
   }
 
   private Geometry transformed(Geometry shape, int target) {

@@ -178,15 +178,16 @@ final class GeoJsonInput {
       if (member.equals("id") ? feature.has(member) : feature.path(member).isObject()) {
         JsonNode own = feature.get(member);
         JsonNode property = feature.path("properties").get(member);
+        boolean mayBeDropped = member.equals("id") && hints.values().round();
         boolean isDisplaced =
             property == null
-                ? contradictedInFile.get().contains(member)
+                ? !mayBeDropped && contradictedInFile.get().contains(member)
                 : !own.isNull() && !text(own).equals(text(property));
         if (isDisplaced) {
           contradicted.add(member);
         }
         values.put(member, isDisplaced ? NullNode.getInstance() : own);
-        if (isDisplaced && !(member.equals("id") && hints.values().round())) {
+        if (isDisplaced && !mayBeDropped) {
           displaced.add(member);
         }
       }

@@ -29,6 +29,9 @@ final class RowCoordinates {
   private final int usualSrid;
   private final List<SystemColumn> systems;
 
+  /** The columns that name a system only for shapes, such as that of a footprint. */
+  private final List<SystemColumn> systemsOfShapes;
+
   /** The systems that the keys of its folders name. */
   private final List<Integer> keyed;
 
@@ -48,6 +51,7 @@ final class RowCoordinates {
     declared = null;
     keyed = List.of();
     systems = List.of();
+    systemsOfShapes = List.of();
     namedAsDegrees = false;
   }
 
@@ -71,6 +75,11 @@ final class RowCoordinates {
     String y = positions.size() == 2 ? meanings.get(positions.getLast()) : "";
     namedAsDegrees = GeometryNames.isLatitude(y);
     declared = file.hints().srid();
+    List<SystemColumn> ofAll = SystemColumn.among(meanings);
+    systemsOfShapes =
+        SystemColumn.ofShapesAmong(meanings).stream()
+            .filter(column -> !file.isSystemGiven() && !ofAll.contains(column))
+            .toList();
     if (file.isSystemGiven() || GeometryNames.saysWgs84(y)) {
       systems = List.of();
       keyed = List.of();
@@ -83,6 +92,14 @@ final class RowCoordinates {
     }
   }
 
+  /** Returns the system of the shapes that a row has beside its geometry. */
+  int sridOfFurtherShapes(List<String> values) {
+    return systemsOfShapes.stream()
+        .flatMapToInt(column -> column.sridOf(values.get(column.position())).stream())
+        .findFirst()
+        .orElseGet(() -> sridOf(values));
+  }
+
   boolean systemVaries() {
     return !systems.isEmpty() || !keyed.isEmpty();
   }
@@ -92,7 +109,7 @@ final class RowCoordinates {
    * agree. A projected one never means a longitude and a latitude. For others it goes before a
    * datum.
    */
-  int sridOf(List<String> values, Integer... own) {
+  private int sridOf(List<String> values, Integer... own) {
     if (!systemVaries()) {
       return usualSrid;
     }

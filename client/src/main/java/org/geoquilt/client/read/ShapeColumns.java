@@ -137,7 +137,11 @@ public record ShapeColumns(
           }
         };
     return new InputRow(
-        place, ordered, () -> shape(place, values), () -> coordinates.sridOf(values), original);
+        place,
+        ordered,
+        () -> shape(place, values),
+        () -> coordinates.sridOfFurtherShapes(values),
+        original);
   }
 
   /** Returns the file's field for each of a row's values. */
