@@ -24,5 +24,5 @@ Likewise, a known producer with a lower number than the backup's may be another 
 The cases `restore-frees-appended-loads`, `restore-frees-labels-of-living-rows`, `restore-lets-a-producer-load-twice`, `restore-misplaces-a-producer-of-two-tables`, `restored-labels-lose-their-tables`, `restore-leaves-a-producer-behind` and `second-restore-leaves-a-producer-ahead` hold.
 `restore-keeps-a-producers-lost-numbers` and `second-restore-skips-a-producers-loads` hold only because the restore warns. In the second, an earlier restore had placed the producer, and its next load replaced that record, so its number before then is not known.
 
-**Cost.** One read of `system.loads` in a restore. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails.
+**Cost.** One read of `system.loads` in a restore, and after its commit one read of each producer and each bucket of labels. A script that restores 9,800 producers in 98 commits took five minutes on a loaded machine. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails.
 Beside other tables, a restore reaches back only as far as the records of recent loads, so the repetition of one that failed in its commit frees less.
