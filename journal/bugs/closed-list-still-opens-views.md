@@ -11,4 +11,4 @@
 
 **Fix.** None was tried. The first needs the policies of both days in that condition. For the second, the view could become a plain table, as it does beside a namesake. Until then, give a closed table its policies back before anybody reads or refreshes its views.
 
-**Test.** Both cases show the bug, and belong in `faults/cases/expected-failures`.
+**Test.** Both cases show the bug, and are listed in `faults/cases/expected-failures`.
