@@ -444,16 +444,18 @@ The verdicts come from reading the diffs, unless a trial is named. No test file 
 
 The first two were then restored as the table asks, in a4e198d9 and the commit after it. The third is an [open bug](open-bugs.md).
 
-## Since 8d7baa90
+## From 8d7baa90 to ceb6d916
 
 The verdicts are those of a model that wrote none of the changes. They come from reading the diffs, unless a trial is named.
-No test file was deleted, and no test that passed was marked `@KnownBug`. The tests that are not listed were only added to.
+No test file was deleted, and no test that passed at 8d7baa90 was marked `@KnownBug`. The tests that are not listed were only added to.
 
 | Test | Change | Verdict |
 |---|---|---|
 | The benchmark's abuse `unread_copies` | It asks for the shard `1/1`, since a plain `COPY TO` now sorts its join before it sends a row. | It is **weaker**. It still stalls 100 streams, but nothing runs the statement as users send it. To restore it, keep both forms. |
 | `EarlierBackupTest.aStarKeepsTheColumnsThatASystemTableHad` | The restored view is given to the administrator, since it now belongs to `loader`, who may not read `system.definitions`. | A new owner is right, but the test is slightly **weaker**, since it no longer backs up the view as it was restored. To restore it, change the owner after the second restore. That passed in a trial. |
 | `faults/cases/try-workers-and-zones`, new since 8d7baa90 | Its first run failed, because a refused load named no table. It now asks again for up to 150 s, and the manual mentions the delay. | It is **weaker** than its first form, which was right by the promise. To restore it, name the tables of every lost tile, and demand them of the first refusal. |
+| `DeclaredPlacesTest.testFurtherShapeIsInTheSystemOfItsRow`, new since 8d7baa90 | A further shape in a column without an SRID must get 0 instead of 4326. Two rows moved to a new test, which demands a refusal of one unless `--from-srid` is given. | It is **weaker** than its first form, by decision, since that guess mixed two systems in one column. A test that is expected to fail still asks for 4326. The moved rows also lost their column `epsg`; to restore that, run them with it too. |
+| `ConsoleTest.testResultAcrossTheDateLineKeepsItsHoleOnBothSides`, new since 8d7baa90 | Each copy of the shape must have three rings instead of two. | It is rightly changed, since each copy needs both holes. |
 | The other `faults/cases/try-*`, which are new too | [Some expectations were changed or dropped](verdicts-of-every-promise.md#runs) before they were committed. | They cannot be judged, since their first forms are not in the repository. |
 | `LockWaitsTest.testWritersAndDefinitionsWaitForEachOther` | A lone `INSERT` need no longer wait for a plain `TRUNCATE`. | It is rightly changed, since it pinned `feed-waits-for-a-reload`. Two rows keep the wait, in a block and beside an `ALTER`, and a new test asserts the exact rows after passing. |
 | `ReloadsTest`, `IsolationLevelsTest`, `TransactionsTest` | An `INSERT` beside a plain `TRUNCATE` meets the real locks again. | They are stricter, with the same assertions. The first and the last set no `lock_timeout`, so they would hang if the wait came back. |
@@ -462,9 +464,11 @@ No test file was deleted, and no test that passed was marked `@KnownBug`. The te
 | `RandomWaysBackTest` | A restored snapshot must have exactly the whole state, rights included. | It is stricter. It had accepted a subset. |
 | `HiddenOrderTest` | The case `assigned` and the test of `COPY TO` must pass. The latter demands equal rows instead of sorted ones. | They are stricter, with the same inputs. This restores the third weaker test of the last section. |
 | `DeclaredPlacesTest`, `EarlierBackupTest`, `LockWaitsTest`, `RuleConstantsTest`, `SmallDifferencesTest` | Six further tests lost `@KnownBug`. | They are stricter, and keep every assertion. |
-| `faults/cases/expected-failures` | Its last three cases left the list. | It is rightly changed, but CI no longer runs them. `MapTilesTest` covers the two of the map. Of `temporary-table-ends-all-history`, `DecisionsTest` covers only the rule, and not the survey of real disks. |
+| `faults/cases/expected-failures` | Its three cases left the list, and three new ones joined it. | It is rightly changed, but CI no longer runs the mended ones. `MapTilesTest` covers the two of the map. Of `temporary-table-ends-all-history`, `DecisionsTest` covers only the rule, and not the survey of real disks. |
 | `RestoreBesideOthersTest` and `ResumedCursorTest`, in tests that are new since 8d7baa90 | The first has more objects and rows, and the second moved a wait into a method. | They are as strict or stricter. |
 | `StatementParserTest`, `ReprojectionTest`, `ConsoleTest`, `PooledLabelsTest` | They follow signatures, or share a setup. | They are as strict. |
 | 16 classes, in 706a6eab | `@AutoClose` replaces their methods that closed clients and clusters. | They are as strict. |
 
 The new programs in `faults/cases` that have an original differ from it at most in their opening comments.
+
+The first three weaker ones were then restored as the table asks, in f3f09314, 136dedc9 and a23970c9, and the same reader checked those diffs. The fourth stays.

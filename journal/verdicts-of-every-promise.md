@@ -25,7 +25,7 @@ The direct trials are new, and these **failed at first** and were changed:
 - Mistakes of the trial: P154 (it started no gateway), P179, P181 (an unmount), P183 (a heap of many GiB, and a text too near the limit), P185 (a message's wording), P145 and P190 (`status`'s wording; a metric of zero is absent), P191 (too small a scale), P97 (psycopg hid the 40000 that psql shows) and P184 (a file descriptor, and 32 million for 32 Mi).
 - Expectations that went beyond the manual: P120 (settings are refused with 22023 or 42704), P124 (22023), P121 (the last bit of `cbrt`), and P161 (columns keep the header's names).
 - Expectations that were dropped, as the verdicts say: P118, P121's two refusals, P130's limit, P161 without a header, and P184's silent connections. P120's find has its own case.
-- P54: the first refusal named no table, since it met a lost tile without rows. One named it within 104 s, and the trial now waits for that.
+- P54: the first refusal named no table, since it met a lost tile without rows. One named it within 104 s, and the trial was changed to wait for that. Since a23970c9, the first refusal must name it.
 
 ## Promises
 
