@@ -13,3 +13,4 @@
 **Cost.** Each further pass writes the rows to the scratch file again.
 
 **Left.** By reading, a row of over a sixth of a query's memory still cannot be sorted on disk. `backup` and `query --files` do not sort.
+An independent test also saw `COPY TO` or `CREATE TABLE AS` of a few rows of 5 to 10 MB among small ones get 53200 on heaps of 512 MB, 3 times in about 60, and never in release 0.3. The cause was not found, no fix was tried, and no test shows it.
