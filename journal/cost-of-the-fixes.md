@@ -43,3 +43,20 @@ The first run of release 0.3 again waited most for its host. Without it, the loa
 
 The fixes cost a worker less than the runs differ. Before release 0.3, with the seeds 8317 and 9611, release 0.2 gave 100 to 120, 67 to 90, and 16.0 to 18.6 ms.
 The build beside it then gave 492 to 556, 406 to 432, and 4.5 to 5.0 ms, and the last runs of release 0.3 gave 5.5 times the mix of 0.2.
+
+## After exports were sorted
+
+bd6a6e5b ran by turns with release 0.3 on six workers as above, with seed 8053. The copy sent 5 million sightings to one client. The mix ran for 12 s after 10 s of warming, and Peak for 15 s.
+
+| | release 0.3 | bd6a6e5b |
+|---|--:|--:|
+| the time that the machine's processors waited for its host, in seconds | 231, 1, 71 | 519, 0, 139 |
+| the bulk load, in seconds | 33, 23, 23 | 46, 23, 34 |
+| `COPY TO`, in seconds | 3.5, 3.9, 4.0 | 6.9, 3.5, 4.2 |
+| the mix, in queries a second | 665, 1,642, 1,192 | 790, 1,790, 1,245 |
+| Peak: the p99 of a viewport, in ms | 104, 81, 93 | 81, 85, 68 |
+| of the other queries | 207, 171, 205 | 123, 179, 188 |
+| of the feed's loads | 1,887, 548, 944 | 1,408, 764, 997 |
+| of corrections | 1,163, 487, 784 | 1,223, 539, 910 |
+
+The host was busy in the first and third turn, and more so for the newer build, so these runs say little. In the quiet turn only the feed was clearly slower. No request failed, and no checked answer or write was wrong.

@@ -257,3 +257,8 @@ It **failed** on P33, with one 40P01, and on nothing else. Two attempts of the l
 The record does not time single statements, but two sessions that sent the same `COPY` and `ALTER` to a healthy cluster also got exactly one 40P01.
 
 `faults/feed --editors` passed on 3c4eb43b with seed 310901, five workers and eight episodes: kills, pauses and a cut of gateways, a killed worker and leader, a wiped disk, and the death of all nodes.
+
+## The planted patches of release 0.4
+
+At 91ec5abb, the simulation caught all 34 of its patches, and the tests all seven of storage and five of the six of exchanges. The sixth, `relay-reads-all-rows`, made `ExchangesTest` run out of memory.
+At d30e5ccd, `faults/short` caught `tile-local-chain` with 62 wrong answers. Its other patches were not run again.

@@ -183,7 +183,8 @@ public final class PastSnapshot {
     Set<Long> readersOfClosed = new HashSet<>();
     for (Table table : namespace.tables()) {
       if (!keepsRights
-          && !objects.getOrDefault(table.oid(), table).protection().policies().isEmpty()) {
+          && Stream.of(table, objects.getOrDefault(table.oid(), table))
+              .anyMatch(onEitherDay -> !onEitherDay.protection().policies().isEmpty())) {
         addReaders(table, namespace, readersOfClosed);
       }
     }

@@ -145,6 +145,27 @@ class RestoreBesideOthersTest extends RestoreFixture {
   }
 
   @Test
+  void testViewOfAListThatWasProtectedLaterRunsAsItsReader() throws Exception {
+    sql.run("DROP ROLE IF EXISTS rangers; CREATE ROLE rangers; GRANT reader TO rangers");
+    sql.run(
+        """
+        CREATE TABLE rare AS SELECT 2 AS id;
+        CREATE TABLE t AS SELECT generate_series(1, 2) AS id; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE VIEW common AS SELECT id FROM t WHERE id NOT IN (SELECT id FROM rare);
+        ALTER TABLE t OWNER TO rangers; ALTER VIEW common OWNER TO rangers
+        """);
+    backUpWithSnapshot(
+        "ALTER TABLE rare ENABLE ROW LEVEL SECURITY; CREATE POLICY listed ON rare USING (true)");
+    sql.run("DROP VIEW common; DROP TABLE t, rare");
+    restore("s", "rare", "t", "common");
+
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("SET ROLE reader");
+      assertThat(reader.run("TABLE common")).isEmpty();
+    }
+  }
+
+  @Test
   @KnownBug(name = "renamed-table-keeps-a-restore-out", failsWith = "already exists")
   void testTableComesBackBesideItsRenamedSelf() throws Exception {
     sql.run("CREATE TABLE t (id serial)");
