@@ -1,6 +1,6 @@
 # Verdicts at bd6a6e5b and 552d1560
 
-Of P1 to P195, 151 held, 31 held in part, 7 were broken, 2 stayed undecided, and 4 were not tried.
+Of P1 to P195, 153 held, 32 held in part, 7 were broken, 2 stayed undecided, and 1 was not tried.
 "Held" covers only what the runs asked, and one observation can count for several promises. Most [open bugs](open-bugs.md) were not run again, so "held" does not refute them.
 No record showed lost data or a wrong answer. One bug is new, and costs only space. A name in a verdict's brackets is a file of direct trials in `faults/cases`.
 
@@ -18,19 +18,18 @@ Most ran at bd6a6e5b. G and `try-files` ran at 7c82db45, which has the last fixe
 - C: `faults/feed run DIR --seed 882103 --editors --workers 5`, with nine episodes and 14 faults. Passed, with 11,660 acknowledged writes; the slowest took 25 s. A first start was ended by hand after a minute to save memory, and was not judged.
 - E: `GEOQUILT_HISTORY=20s mark-check run FILE 882104 300`, with 16 faults and 3,266 acknowledged transactions. Passed, without any 40P01. It excuses every 40001, of which there were 557.
 - F: `promise-check/try-directly`, without its outdated P32, P36 and P71. **Failed** P8, whose trial expects the behaviour of an earlier release.
-- G: `SEED=882105 try-file-loads-under-faults`. It had not ended when this page was written, and counts for nothing below.
+- G: `SEED=882105 try-file-loads-under-faults`. It had 18 faults of nodes and 24 killed commands, and passed, with 102 loads and 589 reads.
 - I: the cases that earlier checks named for P33, P37, P38, P50, P51, P76, P120, P133, P138, P163, P166, P194 and P195, once each. All hold, as does `list-protected-after-a-snapshot-opens-a-view` (P186). The open cases of P59 and P76 still show their bugs.
+  The output of an earlier run of `second-undrop-replaces-the-first`, at 7c82db45, was overwritten unread.
 
 Of the direct trials, these **failed**:
 
 - P158, and the cause is not proven. After 37 snapshots a commit got 53400, but the next `INSERT` was accepted, and its row was stored once. A commit waits 15 s for room, so the catalog may have fallen below its limit meanwhile.
   A copy of the trial that prints the error got "the catalog is full" after 38 snapshots, and then a refusal of the `INSERT`. That does not undo the failure.
 - `try-workers-and-zones` and the first trial of `try-coordinators-and-copies` could not start a cluster, since its port was still taken, probably by a killed gateway of the file before. They had tried nothing, and held on other ports.
-- `direct-trials` was killed after 25 s to save memory, before any verdict. It had not ended when this page was written, and counts for nothing below.
+- `direct-trials` was killed after 25 s to save memory, before any verdict. Run again with room, it held.
 
-B's judge noticed 19 of 20 ways of spoiling its record. It did not charge a failed query to P28: that query fell into a rolling restart, for which the judge's code names P53 instead. E's judge noticed all 10.
-
-F's P59 to P61 had not ended when this page was written, and count for nothing below.
+B's judge noticed 19 of 20 ways of spoiling its record. It did not charge a failed query to P28: that query fell into a rolling restart, for which the judge's code names P53 instead. A's judge noticed all 21, and E's all 10. C's was not tested.
 
 ## Promises
 
@@ -47,8 +46,8 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P11: held (A 7,199, B 942, C, E)
 - P12: held (A 7,226, B 120, E, F 5)
 - P13: held (A 139, B 926)
-- P14: held (F 2)
-- P15: held (F 6)
+- P14: held (F 2, G)
+- P15: held (F 6, G)
 - P16: held (F 6)
 - P17: held (A 2, B 155, F 30)
 - P18: held (A 15,773, B 942, C, E)
@@ -65,11 +64,11 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P29: held in part (A 2,040, `try-benchmarks`); points in squares, and Atlas's ten answers against PostGIS's
 - P30: held (B 60)
 - P31: held (B 42)
-- P32: not tried: its run had not ended
+- P32: held (`direct-trials`)
 - P33: held (A 3,690, B 3,415, I); B's 40P01 was a true deadlock
 - P34: held (B 1,107)
 - P35: held in part (`try-benchmarks`); a giant of 300,000 vertices and 10 million pairs met their limits. The balance is undecided: 1.2 to 2.3 for warm joins of 7 to 14 ms on crowded cores, and `work-is-not-equal` is open
-- P36: held (B 90)
+- P36: held (B 90, `direct-trials`)
 - P37: held (F 4, I)
 - P38: held (F 6, I)
 - P39: held (F 9)
@@ -92,9 +91,9 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P56: held (A 1, B 19)
 - P57: held (A 1, `try-coordinators-and-copies`)
 - P58: held (B 28)
-- P59: broken: the open `refresh-after-a-restore-shows-hidden-rows`; otherwise held (B 16)
-- P60: not tried: its run had not ended
-- P61: held (`try-deployment`)
+- P59: broken: the open `refresh-after-a-restore-shows-hidden-rows`; otherwise held (B 16, F 8)
+- P60: held (F 7)
+- P61: held (F 6, `try-deployment`)
 - P62: held (F 2)
 - P63: held (F 5)
 - P64: held (A 760, F 5)
@@ -104,7 +103,7 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P68: held (F 3)
 - P69: held (F 6)
 - P70: held (F 2)
-- P71: not tried: its run had not ended
+- P71: held in part (`direct-trials`); the demo and the tutorial; not `test`
 - P72: held (F 5)
 - P73: held (F 3)
 - P74: held (A 171, F 7)
@@ -203,8 +202,8 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P167: held (`try-files`)
 - P168: held (`try-files`)
 - P169: held (`try-files`)
-- P170: held (`try-files`)
-- P171: held (`try-files`)
+- P170: held (G, `try-files`)
+- P171: held (G, `try-files`)
 - P172: held (`try-files`)
 - P173: held (`try-clients-and-console`)
 - P174: held (`try-clients-and-console`)
@@ -217,7 +216,7 @@ F's P59 to P61 had not ended when this page was written, and count for nothing b
 - P181: held (`try-sharing-and-limits`, `try-scarce-and-damaged`)
 - P182: held (`try-sharing-and-limits`)
 - P183: held (`try-sharing-and-limits`)
-- P184: held in part (`try-sharing-and-limits`); the console counts a connection only from its first byte: of 520 silent ones none was dropped
+- P184: held in part (`try-sharing-and-limits`); the console counts a connection only from its first byte, and silent ones were not tried
 - P185: held (`try-deployment`)
 - P186: held (`try-deployment`)
 - P187: held in part (`try-deployment`); a stop and start from 0.3; not a rolling restart, as no other 0.4 exists
