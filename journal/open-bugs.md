@@ -19,7 +19,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | **Wrong answers** | | |
 | `second-shape-of-csv-loses-wgs-84` | A further shape of an exported CSV file gets the SRID 0 in a column without one. | Guessing 4326 [mixed systems](bugs/second-shape-of-csv-loses-wgs-84.md), and was taken back. |
 | `feature-id-is-null-where-a-property-equals-it` | GeoJSON's `feature_id` is NULL in the rows whose property `id` has the same value. | Filling it [was taken back](bugs/feature-id-is-null-where-a-property-equals-it.md). |
-| `console-result-draws-a-border-beside-its-course`, `console-density-moves-geography-to-greenwich` | The console [draws some shapes in the wrong place](bugs/console-draws-some-shapes-elsewhere.md). | Nothing. |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
 | `sizes-of-relations-are-null` | `pg_table_size` and its like are NULL. | A true size [needs a new feature](bugs/sizes-of-relations-are-null.md). |
 | `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, and parts of a tile that are under a unit wide, differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. No fix of the rest was tried. |

@@ -62,13 +62,21 @@ public final class MapTracer {
    * @param isSpherical whether edges are great circles, as in a geography
    */
   public MapTracer(Object system, boolean isSpherical, Box window) {
+    this(
+        system,
+        isSpherical,
+        window,
+        DETAIL * Math.min(window.maxX() - window.minX(), window.maxY() - window.minY()));
+  }
+
+  /** The same, for a map whose edges may stray by so many degrees, whatever its window. */
+  public MapTracer(Object system, boolean isSpherical, Box window, double tolerance) {
     this.isSpherical = isSpherical;
     this.toDegrees =
         system.equals(0) || system.equals(WGS_84) ? null : Transformation.between(system, WGS_84);
     this.maxTurns = maxTurns(system.equals(0));
     this.window = window;
-    this.tolerance =
-        DETAIL * Math.min(window.maxX() - window.minX(), window.maxY() - window.minY());
+    this.tolerance = tolerance;
   }
 
   /** Numbers without a system that lie further out are no degrees. */

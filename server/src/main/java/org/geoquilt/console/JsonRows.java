@@ -7,23 +7,15 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.export.GeoJsonOutput;
 import org.geoquilt.expression.GeometryConversions;
-import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Point;
 
 /** Rows for the page. Values are PostgreSQL's text, since JavaScript would round a bigint. */
 final class JsonRows {
   private static final int LABEL_DECIMALS = 6;
-  private static final Box EARTH = new Box(-180, -90, 180, 90);
-
-  /** A shape may run on across the date line, and its buffer a little beyond a pole. */
-  private static final Box DEGREES = new Box(-360, -100, 360, 100);
 
   /** The shape is GeoJSON, or null if it cannot be had in longitude and latitude. */
   record Shape(String label, @JsonRawValue String shape) {}
@@ -79,26 +71,8 @@ final class JsonRows {
             Locale.ROOT, "%s, %,d points", geometry.getGeometryType(), geometry.getNumPoints());
   }
 
-  /** A shape without a reference system is taken for degrees only if all of it can be. */
-  private static boolean isOnEarth(Box degrees, int srid) {
-    return EARTH.intersects(degrees) && (srid != 0 || DEGREES.contains(degrees));
-  }
-
   private String drawable(Geometry geometry, boolean isSpherical) {
-    if (geometry.isEmpty() || !GeoJsonOutput.hasFiniteOrdinates(geometry)) {
-      return null;
-    }
-    try {
-      Geometry lonLat = reprojection.transform(geometry, Geometries.WGS_84);
-      Box box = Box.of(lonLat);
-      boolean mayWrap = box.maxX() - box.minX() > 180 && !Reprojection.isLonLat(geometry.getSRID());
-      if (mayWrap || (isSpherical && geometry.getDimension() > 0)) {
-        lonLat = reprojection.traced(geometry, isSpherical, EARTH);
-      }
-      return lonLat != null && isOnEarth(box, geometry.getSRID()) ? shapes.asGeoJson(lonLat) : null;
-    } catch (SqlException _) {
-      // The row is still right, and the page says how many rows are not on the map.
-      return null;
-    }
+    Geometry drawn = ResultShape.of(geometry, isSpherical, reprojection);
+    return drawn == null ? null : shapes.asGeoJson(drawn);
   }
 }

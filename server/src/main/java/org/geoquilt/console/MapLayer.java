@@ -55,6 +55,16 @@ record MapLayer(
       return !points && !column.type().equals("geometry");
     }
 
+    /** A point that stands for the row, in SQL. That of a geography is found on the sphere. */
+    String middleSql() {
+      if (points) {
+        return sql();
+      }
+      return hasArcs()
+          ? "ST_Centroid(%s, false)::geometry".formatted(Quoting.nameIfNeeded(column.name()))
+          : "ST_Centroid(%s)".formatted(sql());
+    }
+
     /** The column in SQL, as a geometry. */
     String sql() {
       return Quoting.nameIfNeeded(column.name())

@@ -49,8 +49,8 @@ final class Reprojection {
   }
 
   /** Returns a shape in degrees, with edges that cross the date line the short way; or null. */
-  Geometry traced(Geometry shape, boolean isSpherical, Box window) {
-    return new MapTracer(definition(shape.getSRID()), isSpherical, window).trace(shape);
+  Geometry traced(Geometry shape, boolean isSpherical, Box window, double tolerance) {
+    return new MapTracer(definition(shape.getSRID()), isSpherical, window, tolerance).trace(shape);
   }
 
   private Object definition(int srid) {

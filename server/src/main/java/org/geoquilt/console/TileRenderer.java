@@ -97,8 +97,7 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
   }
 
   private VectorTile density(List<WindowScan> scans) {
-    String column = layer.place().sql();
-    String point = layer.place().points() ? column : "ST_Centroid(" + column + ")";
+    String point = layer.place().middleSql();
     GeometryFactory factory = Geometries.factory(0);
     Map<Long, List<Geometry>> squares = new TreeMap<>();
     for (Object[] cell :

@@ -632,6 +632,27 @@ class ConsoleTest {
     assertThat(line).anyMatch(vertex -> vertex.get(1).asDouble() > 54.7);
   }
 
+  /** The page joins the vertices of a result by lines that are straight in Web Mercator. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SRID=4326;LINESTRING(-120 39, -114.63 35)",
+        "SRID=4326;LINESTRING(-60 -50, 70 50)",
+        "SRID=4326;LINESTRING(10 70, 10.2 70.2)",
+        "SRID=5070;LINESTRING(-2e6 3e6, 2e6 3e6)",
+        "SRID=27700;LINESTRING(400000 300000, 430000 300000)"
+      })
+  void testResultDrawsALongEdgeWhereItRuns(String edge) {
+    JsonNode drawn =
+        rows(run("SELECT '%s'::geometry".formatted(edge))).getFirst().findPath("shape");
+    String strays =
+        """
+        SELECT max(ST_Distance(drawn, ST_Transform(ST_LineInterpolatePoint('%s'::geometry, n / 7.0), 3857)) / ST_Length(drawn))
+        FROM ST_Transform(ST_GeomFromGeoJSON('%s'), 3857) drawn, generate_series(1, 6) n"""
+            .formatted(edge, drawn);
+    assertThat(rows(run(strays)).getFirst().get(0).asDouble(1)).isLessThan(2e-4);
+  }
+
   @Test
   void testResultAcrossTheDateLineKeepsItsHoleOnBothSides() {
     String sql =

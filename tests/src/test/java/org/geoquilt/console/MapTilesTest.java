@@ -242,6 +242,20 @@ class MapTilesTest {
   }
 
   @Test
+  void testDenseGeographyIsCountedAtTheDateLine() throws Exception {
+    createSites(
+        "geography",
+        """
+        SELECT 'n', format('LINESTRING(179.9 %1$s, -179.95 %1$s)', 5 + n / 1e4)::geography
+        FROM generate_series(1, 20001) n UNION ALL VALUES ('empty', 'POLYGON EMPTY'::geography)""");
+    for (String viewer : VIEWERS) {
+      DecodedTile tile = tileAt(viewer, 3, 179.9, 5);
+      assertThat(tile.name()).isEqualTo("density");
+      assertThat(tile.features()).isNotEmpty();
+    }
+  }
+
+  @Test
   void testEdgeInDegreesIsDrawnWhereItRuns() throws Exception {
     createSites("geometry(LineString, 4326)", "VALUES ('border', 'LINESTRING(-120 70, -60 10)')");
     assertDrawn("border", -90, 40);
