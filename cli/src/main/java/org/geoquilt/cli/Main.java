@@ -10,7 +10,7 @@ import org.geoquilt.node.command.WorkerCommand;
 
 /** The entry point of {@code ./geoquilt}. */
 public final class Main {
-  private static final List<Class<?>> COMMANDS =
+  static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
           UpCommand.class,

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.geoquilt.data.format.LocalPaths;
 
 /** Finds the files that a load's arguments stand for. They can be read until this is closed. */
 public final class SourceResolver implements Closeable {
@@ -39,7 +40,7 @@ public final class SourceResolver implements Closeable {
     this.standardInput = standardInput;
     this.notes = notes;
     String temporary = this.variables.getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir"));
-    copies = resources.register(new TemporaryCopies(Path.of(temporary)));
+    copies = resources.register(new TemporaryCopies(LocalPaths.parse(temporary)));
   }
 
   /**
@@ -67,7 +68,7 @@ public final class SourceResolver implements Closeable {
             : unpackAll(argument, objects, layer);
       }
     }
-    Path path = Path.of(argument);
+    Path path = LocalPaths.parse(argument);
     if (Files.isDirectory(path)) {
       return unpackAll(argument, filesIn(path), layer);
     }

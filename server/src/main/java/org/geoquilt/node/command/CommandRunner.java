@@ -4,10 +4,12 @@ import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import org.geoquilt.data.format.LocalPaths;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.monitoring.Monitor;
@@ -39,8 +41,13 @@ public final class CommandRunner {
     // Numbers that are formatted into addresses and SQL must have the usual digits.
     Locale.setDefault(Locale.ROOT);
     requireDecoded(arguments);
+    System.exit(commandLine(named(subcommands, arguments)).execute(arguments));
+  }
+
+  /** Returns the parser of these commands. Every path that they take must be a local one. */
+  public static CommandLine commandLine(List<Class<?>> subcommands) {
     CommandLine commands = new CommandLine(new CommandRunner());
-    named(subcommands, arguments).forEach(commands::addSubcommand);
+    subcommands.forEach(commands::addSubcommand);
     commands.getCommandSpec().version(Monitor.RELEASE);
     // In the annotation, every command would inherit it.
     commands
@@ -48,14 +55,21 @@ public final class CommandRunner {
         .usageMessage()
         .footer(
             "%n`./geoquilt test [--all]` runs the tests, and `./geoquilt release` makes the release archive.");
-    System.exit(
-        commands
-            .registerConverter(HostAndPort.class, HostAndPort::fromString)
-            .registerConverter(Ensemble.class, Ensemble::parse)
-            .registerConverter(MemorySize.class, MemorySize::parse)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler((failure, _, _) -> report(failure))
-            .execute(arguments));
+    return commands
+        .registerConverter(Path.class, CommandRunner::localPath)
+        .registerConverter(HostAndPort.class, HostAndPort::fromString)
+        .registerConverter(Ensemble.class, Ensemble::parse)
+        .registerConverter(MemorySize.class, MemorySize::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((failure, _, _) -> report(failure));
+  }
+
+  private static Path localPath(String text) {
+    try {
+      return LocalPaths.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   /** Java puts U+FFFD for the bytes that it cannot decode, which makes different names equal. */
