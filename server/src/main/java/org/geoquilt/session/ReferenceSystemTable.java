@@ -89,7 +89,7 @@ record ReferenceSystemTable(
     List<Command> steps = Command.parse(CREATION);
     transaction.requireWritable("a change of " + AddedSystems.TABLE.name());
     if (transaction.isRepeatable()) {
-      AddedSystems.withoutView(() -> steps.forEach(step -> runner.execute(step, List.of())));
+      AddedSystems.withoutView(() -> steps.forEach(step -> runner.run(step, List.of())));
       restart.noteImplicitCreation();
       return;
     }

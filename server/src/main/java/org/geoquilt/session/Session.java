@@ -78,13 +78,14 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.cursors = new Cursors(memory);
     this.temporaryTables = new TemporaryTables(services.sweeper());
     this.settings = new Settings(startup, access);
-    this.control =
-        new TransactionControl(
-            services, settings, cancellation, memory, cursors, client, this::commitQueries);
-
     String application = settings.get(Setting.APPLICATION_NAME);
     this.backend =
         services.backends().add(access.name(), settings.database(), application, peer, this);
+    ListedWrites writes =
+        new ListedWrites(services.driver(), backend, cancellation, this::asClient);
+    this.control =
+        new TransactionControl(
+            services, settings, cancellation, memory, cursors, client, this::commitQueries, writes);
     this.signals = new SignalFunctions(services.backends(), backend, access, cancellation::check);
     this.sequences = new SessionSequences(services.catalog());
     this.runner =
@@ -348,10 +349,13 @@ public final class Session implements Backend.Target, AutoCloseable {
         control.fail(reported), access.authority(), services.catalog()::latest);
   }
 
+  private QueryRequest.Client asClient() {
+    return new QueryRequest.Client(
+        access.principal(), pid(), settings.get(Setting.APPLICATION_NAME));
+  }
+
   private CommitQueries commitQueries() {
-    String application = settings.get(Setting.APPLICATION_NAME);
-    var asking = new QueryRequest.Client(access.principal(), pid(), application);
-    return new CommitQueries(services.driver(), cancellation, asking);
+    return new CommitQueries(services.driver(), cancellation, asClient());
   }
 
   @Override

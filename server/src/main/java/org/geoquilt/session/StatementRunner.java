@@ -83,7 +83,11 @@ final class StatementRunner {
   void awaitTypes(Command command) {
     if (command.statement() instanceof Statement.Returning change) {
       try (StatementContext context = context(command, List.of())) {
-        new TableLocks(context, checkpoint).awaitDefinition(change.table());
+        control
+            .listedWrites()
+            .whileDescribing(
+                command.text(),
+                () -> new TableLocks(context, checkpoint).awaitDefinition(change.table()));
       }
     }
   }
@@ -108,13 +112,28 @@ final class StatementRunner {
   }
 
   StatementResult execute(Command command, List<Expr.Constant> parameters) {
+    if (!StatementKinds.isListedAsWrite(command.statement())) {
+      control.listedWrites().leaveUncommitted();
+      return run(command, parameters);
+    }
+    control.listedWrites().begin(command.text());
+    StatementResult result = run(command, parameters);
+    if (result instanceof StatementResult.CopyIn copy) {
+      return copy.andThen(control::endWrite);
+    }
+    control.endWrite();
+    return result;
+  }
+
+  /** Runs a command, or a part of one, without a row of its own in {@code system.queries}. */
+  StatementResult run(Command command, List<Expr.Constant> parameters) {
     Statement statement = command.statement();
     if (!StatementKinds.tidiesUp(statement)) {
       cancellation.check();
     }
     expect(command);
     if (writesToSystemList(command)) {
-      return referenceSystems().storeBefore(statement, () -> execute(command, parameters));
+      return referenceSystems().storeBefore(statement, () -> run(command, parameters));
     }
     try (StatementContext context = context(command, parameters)) {
       control.restart().beginStatement();
@@ -150,8 +169,7 @@ final class StatementRunner {
   void commitAutonomously(List<Command> commands) {
     Settings own =
         new Settings(Map.of(Setting.AS_OF, "", "default_transaction_read_only", "off"), access);
-    try (Transaction transaction =
-        new Transaction(services, own, access, memory, control.commitQueries())) {
+    try (Transaction transaction = control.newTransaction(own, access)) {
       for (Command command : commands) {
         try (StatementContext context = context(command, List.of(), transaction)) {
           transaction.run(command.statement(), true);

@@ -31,6 +31,7 @@ final class TransactionControl {
   private final Supplier<CommitQueries> queries;
   private final Savepoints savepoints;
   private final SessionMemory memory;
+  private final ListedWrites listedWrites;
   private final LostWrites lostWrites = new LostWrites();
 
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -46,7 +47,9 @@ final class TransactionControl {
       SessionMemory memory,
       Cursors cursors,
       SessionListener client,
-      Supplier<CommitQueries> queries) {
+      Supplier<CommitQueries> queries,
+      ListedWrites listedWrites) {
+    this.listedWrites = listedWrites;
     this.services = services;
     this.settings = settings;
     this.cancellation = cancellation;
@@ -73,8 +76,17 @@ final class TransactionControl {
     return !savepoints.isEmpty();
   }
 
-  CommitQueries commitQueries() {
-    return queries.get();
+  ListedWrites listedWrites() {
+    return listedWrites;
+  }
+
+  /** Says that a statement which {@link ListedWrites} lists has succeeded. */
+  void endWrite() {
+    if (!transaction.hasChanges()) {
+      listedWrites.finish();
+    } else if (inBlock()) {
+      listedWrites.leaveUncommitted();
+    }
   }
 
   LostWrites lostWrites() {
@@ -98,10 +110,16 @@ final class TransactionControl {
   /** The open transaction, or else a new one. */
   Transaction transaction(AccessControl access) {
     if (transaction == null) {
-      transaction = new Transaction(services, settings, access, memory, queries.get());
+      transaction = newTransaction(settings, access);
       restart = new StatementRestart(transaction, client);
     }
     return transaction;
+  }
+
+  /** Returns a transaction of this session that is not subject to its blocks. */
+  Transaction newTransaction(Settings own, AccessControl access) {
+    CommitQueries ofLoad = queries.get();
+    return new Transaction(services, own, access, memory, ofLoad, ofLoad.client().pid());
   }
 
   /** Returns that of the open transaction. */
@@ -122,7 +140,11 @@ final class TransactionControl {
     requireBlock("SAVEPOINT");
     long bytes = settings.bytesOfSavepoint();
     List<Runnable> steps =
-        List.of(cursors.savepoint(), transaction.savepoint(), settings.savepoint());
+        List.of(
+            cursors.savepoint(),
+            transaction.savepoint(),
+            settings.savepoint(),
+            listedWrites.savepoint());
     savepoints.add(
         name,
         () -> steps.forEach(Runnable::run),
@@ -220,6 +242,7 @@ final class TransactionControl {
 
   /** Returns the error to report. */
   SqlException fail(SqlException cause) {
+    listedWrites.noteError(cause);
     SqlException error = transaction == null ? cause : transaction.explain(cause);
     lostWrites.noteError(
         error, !settings.isReadOnly() || (transaction != null && transaction.hasChanges()));
@@ -248,6 +271,7 @@ final class TransactionControl {
         }
         cursors.materialise(cancellation::check);
         restarting.commit();
+        listedWrites.noteCommit();
       }
       cursors.endTransaction(true);
       settings.commit();
@@ -255,6 +279,7 @@ final class TransactionControl {
   }
 
   void abort() {
+    listedWrites.noteAbort();
     savepoints.clear();
     if (status == TransactionStatus.IDLE) {
       lostWrites.endTransaction(false);

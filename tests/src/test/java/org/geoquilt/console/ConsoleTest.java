@@ -29,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,24 @@ class ConsoleTest {
         .startsWith("HTTP/1.1 " + status)
         .contains("default-src 'none'", "frame-ancestors 'none'", "nosniff")
         .doesNotContainIgnoringCase("Access-Control-Allow");
+  }
+
+  @Test
+  void testStopEndsAWriteThatWaitsForALock() throws SQLException {
+    String write = "DELETE FROM contested";
+    String listed = " FROM system.queries WHERE sql = '" + write + "'";
+    try (SqlClient holder = new SqlClient(cluster.connect());
+        SqlClient waiter = new SqlClient(cluster.connect())) {
+      holder.run("CREATE TABLE contested AS SELECT 1 AS n");
+      holder.run("BEGIN; DROP TABLE contested");
+      CompletableFuture<String> state = CompletableFuture.supplyAsync(() -> waiter.failure(write));
+      TestCluster.await(() -> holder.sees("SELECT state" + listed, "waiting"));
+      assertThat(text("stop?query=" + holder.run("SELECT id" + listed).getFirst(), ""))
+          .isEqualTo("true");
+      assertThat(state.join()).isEqualTo("57014");
+      assertThat(holder.run("SELECT state" + listed)).containsExactly("cancelled");
+      holder.run("COMMIT");
+    }
   }
 
   @Test

@@ -97,7 +97,7 @@ public final class QueryDriver {
   }
 
   private Query start(QueryRequest request, Supplier<Plan> plan, Consumer<QueryStatus> observer) {
-    long id = lastId.incrementAndGet();
+    long id = log.idForQuery(request.client().pid(), lastId::incrementAndGet);
     GatewayScope scope =
         new GatewayScope(
             dispatcher,
@@ -106,10 +106,17 @@ public final class QueryDriver {
             request.client().principal(),
             request.snapshot(),
             request.client().principal().budgetOn(memory));
-    Query query = new RunningQuery(id, request, scope.metered(plan), scope, observer);
-    log.started(id, query);
+    RunningQuery query = new RunningQuery(id, request, scope.metered(plan), scope, observer);
+    log.started(id, request.client().pid(), query);
     sessionListeners.getOrDefault(request.client().pid(), _ -> {}).accept(query);
     return query;
+  }
+
+  /** Lists a write. Until it ends, its session's new queries have no rows of their own. */
+  public RunningWrite startWrite(QueryRequest.Client client, String sql, RunningWrite.Owner owner) {
+    RunningWrite write = new RunningWrite(log, lastId.incrementAndGet(), client, sql, owner);
+    log.started(write);
+    return write;
   }
 
   /** A distributed plan for the request, which relies on no column being unique. */

@@ -1,12 +1,14 @@
 package org.geoquilt.cluster.gateway;
 
-import java.util.ArrayDeque;
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -14,12 +16,10 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcMethod;
 
 /**
- * Query history: one gateway's running queries, and the last that ended. It is lost on restart.
- * Thread-safe.
+ * Query history: one gateway's running queries and writes, and the last that ended. It is lost on
+ * restart. Thread-safe.
  */
 final class QueryLog {
-  static final int KEPT = 1000;
-
   /** The content of one log. */
   record Page(List<QueryStatus> queries) {}
 
@@ -34,23 +34,67 @@ final class QueryLog {
   static final RpcMethod.Unary<Stop, Stopped> STOP =
       new RpcMethod.Unary<>("query/Stop", Stop.class, Stopped.class);
 
-  private final Map<Long, Query> running = new HashMap<>();
-  private final Queue<QueryStatus> ended = new ArrayDeque<>();
+  /** A query or a write that has not ended. */
+  interface Entry {
+    QueryStatus status();
 
-  synchronized void started(long id, Query query) {
-    running.put(id, query);
+    void cancel(SqlException reason);
   }
 
-  synchronized void ended(QueryStatus status) {
-    running.remove(status.id());
-    ended.add(status);
-    if (ended.size() > KEPT) {
-      ended.remove();
+  private final Map<Long, Entry> running = new HashMap<>();
+  private final Queue<Supplier<QueryStatus>> ended = EvictingQueue.create(QueryStatus.KEPT);
+  private final Map<Integer, RunningWrite> writesBySession = new ConcurrentHashMap<>();
+  private final Map<Long, RunningWrite> writesByQuery = new ConcurrentHashMap<>();
+
+  long idForQuery(int session, Supplier<Long> fresh) {
+    RunningWrite write = writesBySession.get(session);
+    return write == null ? fresh.get() : write.idForQuery(fresh);
+  }
+
+  void started(long id, int session, RunningQuery query) {
+    RunningWrite write = writesBySession.get(session);
+    if (write == null) {
+      add(id, query);
+    } else {
+      write.queryStarted(id, query);
+      writesByQuery.put(id, write);
     }
   }
 
+  void started(RunningWrite write) {
+    writesBySession.put(write.pid(), write);
+    add(write.id(), write);
+  }
+
+  private synchronized void add(long id, Entry entry) {
+    running.put(id, entry);
+  }
+
+  void ended(QueryStatus status) {
+    RunningWrite write = writesByQuery.remove(status.id());
+    if (write == null) {
+      moveToHistory(status.id(), () -> status);
+    } else {
+      write.queryEnded(status);
+    }
+  }
+
+  /** The history asks a write for its status anew, since its transaction may end later. */
+  synchronized void ended(RunningWrite write, boolean staysListed) {
+    writesBySession.remove(write.pid());
+    running.remove(write.id());
+    if (staysListed) {
+      ended.add(write::status);
+    }
+  }
+
+  private synchronized void moveToHistory(long id, Supplier<QueryStatus> status) {
+    running.remove(id);
+    ended.add(status);
+  }
+
   Stopped stop(Stop request) {
-    Query query;
+    Entry query;
     synchronized (this) {
       query = running.get(request.id);
     }
@@ -65,10 +109,13 @@ final class QueryLog {
     return new Stopped(true);
   }
 
-  synchronized Page read() {
-    List<QueryStatus> all = new ArrayList<>(ended);
-    running.values().forEach(query -> all.add(query.status()));
-    return new Page(all);
+  Page read() {
+    List<Supplier<QueryStatus>> all;
+    synchronized (this) {
+      all = new ArrayList<>(ended);
+      running.values().forEach(entry -> all.add(entry::status));
+    }
+    return new Page(all.stream().map(Supplier::get).toList());
   }
 
   /** All running queries of several gateways and the last that ended, in the order they began. */
@@ -78,7 +125,7 @@ final class QueryLog {
         all.stream()
             .filter(query -> query.state().hasEnded())
             .sorted(Comparator.comparingDouble(QueryLog::endTime).reversed())
-            .limit(KEPT);
+            .limit(QueryStatus.KEPT);
     return Stream.concat(lastEnded, all.stream().filter(query -> !query.state().hasEnded()))
         .sorted(
             Comparator.comparingLong(QueryStatus::startedEpochMillis)

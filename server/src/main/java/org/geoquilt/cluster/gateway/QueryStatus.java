@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.gateway;
 
+import java.util.List;
+
 /**
- * One row of {@code system.queries}.
+ * One row of {@code system.queries}: a query, or a {@link RunningWrite} with all its queries.
  *
  * @param cpuMillis measured on the workers, in all attempts and all delegated tasks
  * @param workers how many worked on it
@@ -14,6 +16,7 @@ package org.geoquilt.cluster.gateway;
  * @param tasks attempts of all kinds, those that workers delegated included
  * @param progress from 0 to 1, which only a query that has finished reaches
  * @param retries attempts that were started because another had failed or was slow
+ * @param waitsFor the sessions whose locks a waiting write wants
  */
 public record QueryStatus(
     long id,
@@ -35,19 +38,38 @@ public record QueryStatus(
     long spilledBytes,
     int tasks,
     double progress,
-    int retries) {
+    int retries,
+    List<Integer> waitsFor) {
+  /** The list keeps so many rows that have ended. */
+  public static final int KEPT = 1000;
+
+  /** It keeps many statements, and an INSERT may be of any length. */
+  private static final int MAX_SQL_CHARACTERS = 8192;
+
+  static String shortened(String sql) {
+    return sql.substring(0, Math.min(sql.length(), MAX_SQL_CHARACTERS));
+  }
 
   /** How far the query has come; {@code system.queries} shows it in lower case. */
   public enum State {
     /** It waits for {@link Admission}. */
     QUEUED,
     RUNNING,
+    /** A write waits for a lock. */
+    WAITING,
+    /** A write has succeeded, and its transaction is still open. */
+    UNCOMMITTED,
+    /** A query has given its rows, or a write has been committed. */
     FINISHED,
     FAILED,
-    CANCELLED;
+    CANCELLED,
+    /** A write had succeeded, and was then undone with its transaction or savepoint. */
+    ROLLED_BACK,
+    /** A write's commit was cut off, and may or may not have taken effect. */
+    UNKNOWN;
 
     public boolean hasEnded() {
-      return this != QUEUED && this != RUNNING;
+      return this != QUEUED && this != RUNNING && this != WAITING;
     }
   }
 }

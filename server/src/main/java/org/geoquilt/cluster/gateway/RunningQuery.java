@@ -26,16 +26,13 @@ import org.slf4j.LoggerFactory;
 /**
  * A query's state machine at its gateway, from its start until it has ended in one way or another.
  */
-final class RunningQuery implements Query {
+final class RunningQuery implements Query, QueryLog.Entry {
   private static final Logger LOG = LoggerFactory.getLogger(RunningQuery.class);
   private static final double NANOS_PER_MILLI = 1e6;
   private static final double NEARLY_DONE = 0.99;
 
   /** A query that takes this long is logged, as is one that fails. */
   private static final double SLOW_MILLIS = 10_000;
-
-  /** The log keeps many statements, and an INSERT may be of any length. */
-  private static final int MAX_SQL_CHARACTERS = 8192;
 
   private final long id;
   private final QueryRequest request;
@@ -223,13 +220,12 @@ final class RunningQuery implements Query {
       long excused = node.getKey().equals(scope.node()) ? resultBytes : 0;
       busiestBytes = Math.max(busiestBytes, node.getValue().bytes() - excused);
     }
-    String sql = request.sql();
     return new QueryStatus(
         id,
         request.user(),
         request.client().pid(),
         request.client().applicationName(),
-        sql.substring(0, Math.min(sql.length(), MAX_SQL_CHARACTERS)),
+        QueryStatus.shortened(request.sql()),
         state,
         request.snapshot().version(),
         startedEpochMillis,
@@ -244,6 +240,7 @@ final class RunningQuery implements Query {
         all.spilledBytes(),
         usage.tasks(),
         state == State.FINISHED ? 1 : Math.min(NEARLY_DONE, scope.progress().fraction()),
-        usage.retries());
+        usage.retries(),
+        List.of());
   }
 }

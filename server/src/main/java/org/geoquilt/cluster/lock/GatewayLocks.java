@@ -59,9 +59,9 @@ public final class GatewayLocks {
     server.serve(LockProtocol.CONTEND, this::closeFastPath);
   }
 
-  /** Returns the locks of a new transaction. They cost nothing until it asks for one. */
-  public TransactionLocks begin() {
-    return new TransactionLocks(new Service());
+  /** Returns the locks of a session's new transaction. They cost nothing until it asks for one. */
+  public TransactionLocks begin(int session) {
+    return new TransactionLocks(session, new Service());
   }
 
   private final class Service implements LockService {

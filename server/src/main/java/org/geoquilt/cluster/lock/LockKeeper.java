@@ -69,8 +69,9 @@ final class LockKeeper {
   LockProtocol.Reply answer(String gateway, LockProtocol.Operation operation) {
     return switch (operation) {
       case LockProtocol.Acquire(LockRequest request) ->
-          poll(table.acquire(request, staysAlive(gateway)));
-      case LockProtocol.Await(long transaction, int first) -> poll(table.await(transaction, first));
+          poll(request.transaction(), table.acquire(request, staysAlive(gateway)));
+      case LockProtocol.Await(long transaction, int first) ->
+          poll(transaction, table.await(transaction, first));
       case LockProtocol.Release(List<LockRelease> releases) -> {
         releases.forEach(table::release);
         yield new LockProtocol.Done(List.of());
@@ -93,11 +94,13 @@ final class LockKeeper {
     declaration.locks().forEach(locks -> table.declare(locks, staysAlive(gateway)));
   }
 
-  private static LockProtocol.Reply poll(CompletableFuture<LockOutcome> outcome) {
+  private LockProtocol.Reply poll(long transaction, CompletableFuture<LockOutcome> outcome) {
     return new LockProtocol.Decided(
         outcome
-            .completeOnTimeout(new LockOutcome.Waiting(), POLL_MILLIS, TimeUnit.MILLISECONDS)
-            .join());
+            .thenApply(Optional::of)
+            .completeOnTimeout(Optional.empty(), POLL_MILLIS, TimeUnit.MILLISECONDS)
+            .join()
+            .orElseGet(() -> new LockOutcome.Waiting(table.blockersOf(transaction))));
   }
 
   /** Returns a test that fails once the gateway is down, or has started anew. */

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.lock;
 
+import java.util.List;
+
 /** The answer to a request for locks. */
 public sealed interface LockOutcome {
   /** The statement has its locks. */
@@ -21,8 +23,12 @@ public sealed interface LockOutcome {
   /** Only a query can tell whether the items have changed. */
   record Uncertain() implements Grant {}
 
-  /** The request is queued. */
-  record Waiting() implements LockOutcome {}
+  /**
+   * The request is queued.
+   *
+   * @param blockers some of the transactions that hold what it wants, or else are queued before it
+   */
+  record Waiting(List<Long> blockers) implements LockOutcome {}
 
   /** The request would have waited for its own transaction, and is withdrawn. */
   record Deadlock() implements LockOutcome {}

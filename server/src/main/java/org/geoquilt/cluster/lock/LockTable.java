@@ -47,7 +47,10 @@ final class LockTable {
 
   private static final int REMEMBERED_ENDS = 1 << 14;
 
+  private static final int MAX_NAMED_BLOCKERS = 16;
+
   private static final class Owner {
+    final long transaction;
     final BooleanSupplier isGatewayAlive;
     final NavigableMap<Integer, Taken> held = new TreeMap<>();
 
@@ -70,7 +73,8 @@ final class LockTable {
     /** A cycle is closed by a new request, by declared locks, or by a row that gets a locked id. */
     boolean isKnownToBeInNoCycle;
 
-    Owner(BooleanSupplier isGatewayAlive) {
+    Owner(long transaction, BooleanSupplier isGatewayAlive) {
+      this.transaction = transaction;
       this.isGatewayAlive = isGatewayAlive;
     }
   }
@@ -149,6 +153,16 @@ final class LockTable {
     return owner.lastOutcome.copy();
   }
 
+  /** Returns some of the transactions for which this one waits. */
+  synchronized List<Long> blockersOf(long transaction) {
+    return Stream.ofNullable(owners.get(transaction))
+        .flatMap(waiter -> waiter.blocker != null ? holdersAgainst(waiter) : requestsAhead(waiter))
+        .distinct()
+        .limit(MAX_NAMED_BLOCKERS)
+        .map(blocker -> blocker.transaction)
+        .toList();
+  }
+
   /** Takes note of locks that an earlier keeper has granted, or that have expired here. */
   synchronized void declare(HeldLocks locks, BooleanSupplier isGatewayAlive) {
     Owner owner = ownerOf(locks.transaction(), isGatewayAlive);
@@ -208,7 +222,7 @@ final class LockTable {
   private Owner ownerOf(long transaction, BooleanSupplier isGatewayAlive) {
     return ended.contains(transaction)
         ? null
-        : owners.computeIfAbsent(transaction, _ -> new Owner(isGatewayAlive));
+        : owners.computeIfAbsent(transaction, _ -> new Owner(transaction, isGatewayAlive));
   }
 
   private void apply(LockRelease release) {

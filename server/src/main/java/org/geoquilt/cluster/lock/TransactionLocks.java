@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -26,8 +27,16 @@ public final class TransactionLocks implements AutoCloseable {
   /** A transaction may lock so many items of a space singly, however many others have. */
   private static final int ASSURED_ITEMS = 1 << 10;
 
+  private static final AtomicInteger SERIALS =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
   private final LockService service;
-  private final long id = ThreadLocalRandom.current().nextLong();
+
+  /** Its upper half is the session's random number, so a waiter can tell for whom it waits. */
+  private final long id;
+
+  /** The transactions for which it waited when the keeper last answered. */
+  private List<Long> blockers = List.of();
 
   /** The granted claims by their numbers. Other threads read it, under this object's monitor. */
   private final NavigableMap<Integer, LockClaim> held = new TreeMap<>();
@@ -53,12 +62,18 @@ public final class TransactionLocks implements AutoCloseable {
   private long version = LockRelease.UNCHANGED;
   private Map<Long, RowSuccessors> successors = Map.of();
 
-  TransactionLocks(LockService service) {
+  TransactionLocks(int session, LockService service) {
+    id = ((long) session << Integer.SIZE) | Integer.toUnsignedLong(SERIALS.incrementAndGet());
     this.service = service;
   }
 
   long id() {
     return id;
+  }
+
+  /** Tells the checkpoint of {@link #acquire} the numbers of the sessions for which it waits. */
+  public List<Integer> blockingSessions() {
+    return blockers.stream().map(other -> (int) (other >> Integer.SIZE)).sorted().toList();
   }
 
   /**
@@ -154,7 +169,8 @@ public final class TransactionLocks implements AutoCloseable {
       Runnable onGrant = () -> record(first, claims);
       LockRequest request = new LockRequest(id, unsettledFrom, first, claims, snapshot);
       LockOutcome outcome = service.ask(this, new LockProtocol.Acquire(request), onGrant);
-      while (outcome instanceof LockOutcome.Waiting) {
+      while (outcome instanceof LockOutcome.Waiting waiting) {
+        blockers = waiting.blockers();
         checkpoint.run();
         outcome = service.ask(this, new LockProtocol.Await(id, first), onGrant);
       }
@@ -169,6 +185,7 @@ public final class TransactionLocks implements AutoCloseable {
             null);
       }
       forget(unsettledFrom);
+      blockers = List.of();
       checkpoint.run();
     }
   }

@@ -2,6 +2,8 @@ package org.geoquilt.session.activity;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
 
 /** One session as the others see it. Its own thread reports, and any may read or signal it. */
 public final class Backend {
@@ -20,7 +22,7 @@ public final class Backend {
   private final BackendStatus identity;
   private final Target target;
   private volatile BackendStatus.Work work;
-  private volatile boolean waitsForLock;
+  private volatile Optional<List<Integer>> blockers = Optional.empty();
 
   /** Whether it counts against its user's connection limit. */
   volatile boolean counted;
@@ -77,12 +79,18 @@ public final class Backend {
             now());
   }
 
-  /** Says whether its statement waits for another transaction just now. */
-  public void setWaitsForLock(boolean waits) {
-    waitsForLock = waits;
+  /** Says for which sessions its statement waits just now. Nothing means that it does not wait. */
+  public void setBlockers(Optional<List<Integer>> sessions) {
+    blockers = sessions;
+  }
+
+  /** The list is empty while a new keeper of locks collects them. */
+  public Optional<List<Integer>> blockers() {
+    return blockers;
   }
 
   BackendStatus status() {
+    Optional<List<Integer>> waited = blockers;
     return new BackendStatus(
         identity.pid(),
         identity.gateway(),
@@ -91,6 +99,7 @@ public final class Backend {
         identity.address(),
         identity.started(),
         work,
-        waitsForLock);
+        waited.isPresent(),
+        waited.orElse(List.of()));
   }
 }

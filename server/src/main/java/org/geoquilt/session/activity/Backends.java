@@ -91,7 +91,8 @@ public final class Backends {
       int pid = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
       Backend backend =
           new Backend(
-              new BackendStatus(pid, gateway, user, database, address, now, idle, false), target);
+              new BackendStatus(pid, gateway, user, database, address, now, idle, false, List.of()),
+              target);
       if (open.putIfAbsent(pid, backend) == null) {
         return backend;
       }

@@ -34,7 +34,7 @@ record LockWaiter(StatementContext context, Runnable checkpoint) {
     Backend backend = context.backend();
     Runnable whileWaiting =
         () -> {
-          backend.setWaitsForLock(true);
+          backend.setBlockers(Optional.of(locks.blockingSessions()));
           checkpoint.run();
           if (timeout.isPositive() && waited.elapsed().compareTo(timeout) >= 0) {
             throw new SqlException(
@@ -48,7 +48,7 @@ record LockWaiter(StatementContext context, Runnable checkpoint) {
           context.transaction().base().version(),
           whileWaiting);
     } finally {
-      backend.setWaitsForLock(false);
+      backend.setBlockers(Optional.empty());
     }
   }
 

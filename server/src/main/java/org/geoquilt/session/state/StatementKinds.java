@@ -30,6 +30,16 @@ public final class StatementKinds {
         && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER));
   }
 
+  /** Whether {@code system.queries} lists it as a write, in place of the queries that it runs. */
+  public static boolean isListedAsWrite(Statement statement) {
+    return statement instanceof Statement.Change
+        || statement instanceof Statement.CopyFrom
+        || statement instanceof Statement.Truncate
+        || statement instanceof Statement.Definition
+        || statement instanceof Statement.Restoration
+        || statement instanceof Statement.Call;
+  }
+
   /** Whether a loader sends it to reserve tiles by a sample, which it never commits. */
   static boolean maySample(Statement statement) {
     return statement instanceof Statement.CopyFrom

@@ -75,14 +75,15 @@ public final class Transaction implements AutoCloseable {
       Settings settings,
       AccessControl access,
       SessionMemory memory,
-      LoadQueries queries) {
+      LoadQueries queries,
+      int session) {
     this.queries = queries;
     this.access = access;
     this.memory = memory;
     this.services = services;
     this.settings = settings;
     audit = new TransactionAudit(access);
-    locks = services.locks().begin();
+    locks = services.locks().begin(session);
     label = new TransactionLabel(services.catalog(), settings, access);
     snapshots = new TransactionSnapshots(access::pin, this::readFrom);
     guards = new TableGuards(this, snapshots);

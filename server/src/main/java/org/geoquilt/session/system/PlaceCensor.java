@@ -22,7 +22,15 @@ record PlaceCensor(Catalog catalog, Supplier<Authority> reader) {
           "coordinators", Set.of("name", "state", "leader"),
           "loads", Set.of("label", "state", "version", "rows", "user_name", "digest", "tables"),
           "queries",
-              Set.of("id", "application_name", "sql", "state", "snapshot", "user_name", "pid"),
+              Set.of(
+                  "id",
+                  "application_name",
+                  "sql",
+                  "state",
+                  "snapshot",
+                  "user_name",
+                  "pid",
+                  "waits_for"),
           "progress", Set.of("id", "application_name"));
 
   SystemView apply(SystemView view) {

@@ -85,7 +85,7 @@ public record SystemTables(
             id int8, application_name text, sql text, state text, snapshot int8, elapsed_ms float8,
             cpu_ms float8, workers int4, busiest_worker_cpu_ms float8, exchanged_bytes int8,
             retries int4, gateway_cpu_ms float8, busiest_node_bytes int8, peak_memory_bytes int8,
-            spilled_bytes int8, user_name text, pid int4
+            spilled_bytes int8, user_name text, pid int4, waits_for _int4
             """,
             () -> services.driver().queries().stream().map(this::query)),
         new SystemView(
@@ -243,7 +243,10 @@ public record SystemTables(
         query.peakMemoryBytes(),
         query.spilledBytes(),
         query.user(),
-        query.pid());
+        query.pid(),
+        query.state() == QueryStatus.State.WAITING
+            ? query.waitsFor().stream().map(Integer::longValue).toList()
+            : null);
   }
 
   private static String word(Enum<?> state) {

@@ -79,7 +79,7 @@ function showWorkers(workers, coordinators) {
   byId("coordinators").textContent = `placed by ${leader}; ${up} of ${coordinators.length} coordinators up`;
 }
 
-const ENDED = ["finished", "failed", "cancelled"];
+const ENDED = ["finished", "failed", "cancelled", "uncommitted", "rolled_back", "unknown"];
 
 /** Each word must occur somewhere in it. */
 function matches(query, words) {

@@ -19,7 +19,7 @@ class LockTableTest {
   private static final long VERSION = 50;
   private static final LockOutcome GRANTED = new LockOutcome.Unchanged();
   private static final LockOutcome UNCERTAIN = new LockOutcome.Uncertain();
-  private static final LockOutcome WAITING = new LockOutcome.Waiting();
+  private static final LockOutcome WAITING = new LockOutcome.Waiting(List.of());
 
   private final Set<Long> dead = new HashSet<>();
   private LockTable table = new LockTable();

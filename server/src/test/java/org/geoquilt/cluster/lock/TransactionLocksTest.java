@@ -21,6 +21,7 @@ class TransactionLocksTest {
 
   private final TransactionLocks locks =
       new TransactionLocks(
+          1,
           new LockService() {
             @Override
             public LockOutcome ask(
@@ -73,7 +74,7 @@ class TransactionLocksTest {
 
   @Test
   void testWaiterAsksAnewWhenTheKeeperIsLost() {
-    outcomes.addAll(List.of(new LockOutcome.Waiting(), new LockOutcome.Forgotten()));
+    outcomes.addAll(List.of(new LockOutcome.Waiting(List.of()), new LockOutcome.Forgotten()));
     lock(LockClaim.ofRows(TABLE, 7), () -> {});
     assertThat(requests).extracting(LockRequest::first).containsExactly(0, 1);
     assertThat(requests.getLast().replacedFrom()).isZero();
@@ -93,7 +94,7 @@ class TransactionLocksTest {
   @Test
   void testCancelledWaitWithdrawsOnlyItsOwnRequest() {
     lock(LockClaim.ofRows(TABLE, 7), () -> {});
-    outcomes.add(new LockOutcome.Waiting());
+    outcomes.add(new LockOutcome.Waiting(List.of()));
     Runnable cancel =
         () -> {
           throw new CancellationException();

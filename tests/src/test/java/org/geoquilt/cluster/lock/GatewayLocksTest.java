@@ -43,32 +43,32 @@ class GatewayLocksTest {
   /** A new keeper asks only the members that are gateways, so it misses these. */
   @Test
   void testLocksThatANewKeeperHasMissedAreDeclaredAtTheNextRenewal() {
-    lock(first.begin());
+    lock(first.begin(1));
     cluster
         .catalog()
         .lockKeeper()
         .tryReplace(
             cluster.catalog().lockKeeper().read(),
             new LockKeeperTerm(cluster.catalog().newId(), "gone"));
-    second.begin().acquire(List.of(LockClaim.ofRows(9, 8)), List.of(), 0, () -> {});
+    second.begin(1).acquire(List.of(LockClaim.ofRows(9, 8)), List.of(), 0, () -> {});
     first.maintainKeeper();
     first.renew();
     assertThat(cluster.catalog().lockKeeper().read().gateway()).isEqualTo("worker-2");
-    assertThatThrownBy(() -> lock(second.begin())).isInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> lock(second.begin(1))).isInstanceOf(CancellationException.class);
   }
 
   @Test
   void testChangeThatAForcedRecoveryHasLostOutdatesNothing() {
-    try (TransactionLocks lost = first.begin()) {
+    try (TransactionLocks lost = first.begin(1)) {
       lock(lost);
       lost.noteCommit(1_000_000, Map.of());
     }
-    try (TransactionLocks waiter = second.begin()) {
+    try (TransactionLocks waiter = second.begin(1)) {
       assertThat(waiter.acquire(ROW, List.of(), 999_999, () -> {}))
           .isInstanceOf(LockOutcome.Changed.class);
     }
     cluster.catalog().invalidateCaches();
-    assertThat(second.begin().acquire(ROW, List.of(), 999_999, () -> {}))
+    assertThat(second.begin(1).acquire(ROW, List.of(), 999_999, () -> {}))
         .isEqualTo(new LockOutcome.Unchanged());
   }
 
@@ -84,11 +84,11 @@ class GatewayLocksTest {
 
   @Test
   void testDeposedKeeperReplacesASilentSuccessorButDoesNotTakeTurnsWithIt() {
-    lock(first.begin());
+    lock(first.begin(1));
     deposeBySilentKeeper();
-    assertThatThrownBy(() -> lock(first.begin())).isInstanceOf(CancellationException.class);
+    assertThatThrownBy(() -> lock(first.begin(1))).isInstanceOf(CancellationException.class);
     deposeBySilentKeeper();
-    assertThat(lock(first.begin())).isEqualTo(new LockOutcome.Uncertain());
+    assertThat(lock(first.begin(1))).isEqualTo(new LockOutcome.Uncertain());
     assertThat(cluster.catalog().lockKeeper().read().gateway()).isEqualTo("coordinator-1");
   }
 }
