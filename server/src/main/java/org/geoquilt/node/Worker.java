@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.DiskSurvey;
+import org.geoquilt.cluster.controller.SizeSurvey;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.LayerService;
@@ -45,6 +46,7 @@ public final class Worker {
     CatalogChallenge.serve(node);
 
     WeightSurvey.serve(node.server(), store);
+    SizeSurvey.serve(node.server(), store);
     DiskSurvey.serve(node.server(), node.volume(), store, node.catalog()::latest);
     MemoryBudget memory = MemoryBudget.ofNode(node.volume().resolve("spill"));
     TaskService tasks =

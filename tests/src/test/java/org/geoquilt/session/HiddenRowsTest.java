@@ -235,6 +235,19 @@ class HiddenRowsTest {
   }
 
   @Test
+  void testSizesTellNothingOfHiddenRows() throws SQLException {
+    String size = "SELECT pg_table_size('hiding.flag_points')";
+    assertThat(administrator.run(size + " > 0")).containsExactly("t");
+    administrator.run("CREATE TABLE counted AS SELECT generate_series(1, 1000) AS id");
+    try (SqlClient reader = as("rita")) {
+      assertThat(reader.run(size + " IS NULL")).containsExactly("t");
+      assertThat(reader.run("SELECT pg_table_size('public.counted')"))
+          .as("an estimate from the count alone")
+          .containsExactly("24576");
+    }
+  }
+
+  @Test
   void testLoaderCannotGetAroundPolicy() throws SQLException {
     administrator.run("CREATE VIEW harmless AS SELECT 1 AS id");
     try (SqlClient loader = as("lou")) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -221,9 +220,33 @@ class SmallDifferencesTest {
   }
 
   @Test
-  @KnownBug(name = "sizes-of-relations-are-null", failsWith = "has a size")
   void testTableHasASize() throws SQLException {
     assertThat(sql.run("SELECT pg_table_size('plots') > 0")).as("has a size").containsExactly("t");
+    sql.run("CREATE TABLE weighed (id int, digest text); CREATE VIEW unweighed AS TABLE weighed");
+    assertThat(sql.run("SELECT pg_table_size('weighed')")).containsExactly("0");
+    sql.run("INSERT INTO weighed SELECT i, md5(i::text) FROM generate_series(1, 20000) i");
+    // A digest has 16 bytes of entropy, and its text 32 bytes.
+    assertThat(
+            sql.run(
+                """
+                SELECT relname, pg_total_relation_size(oid) / 20000 BETWEEN 16 AND 80,
+                  pg_indexes_size(oid), pg_relation_size(oid) <= pg_database_size(current_database())
+                FROM pg_class WHERE relname LIKE '%weighed' ORDER BY 1
+                """))
+        .containsExactly("unweighed|f|0|t", "weighed|t|0|t");
+    assertThat(sql.failure("SELECT pg_table_size('never_made')")).isEqualTo("42P01");
+    sql.run("DROP TABLE weighed CASCADE");
+  }
+
+  @Test
+  void testSizesAreWrittenInUnits() throws SQLException {
+    assertThat(
+            sql.run(
+                """
+                SELECT pg_size_pretty(n) FROM unnest(
+                  ARRAY[10239, 10240, -10752, 10485247, 10485248, 9223372036854775807, NULL]) n
+                """))
+        .containsExactly("10239 bytes", "10 kB", "-11 kB", "10239 kB", "10 MB", "8192 PB", "");
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class RegclassLiterals {
       Set.of(
           "regclass",
           "row_security_active",
+          "pg_indexes_size",
           "pg_relation_size",
           "pg_table_size",
           "pg_total_relation_size");

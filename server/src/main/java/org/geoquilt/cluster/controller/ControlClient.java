@@ -2,10 +2,12 @@ package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -28,6 +30,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.TableCheckpoint;
+import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.sampling.Sample;
 
@@ -297,6 +300,21 @@ public final class ControlClient implements LoadPreparation {
   /** The coordinators as they are now; see {@link CoordinatorHealth}. */
   public List<Member> coordinators() {
     return CoordinatorHealth.ask(catalog, client);
+  }
+
+  /** Returns the bytes that one copy of each table takes on the workers' disks. */
+  public List<Long> sizes(List<Table> tables) {
+    if (tables.stream().allMatch(table -> table.rows() == 0 && table.deletions() == 0)) {
+      return Collections.nCopies(tables.size(), 0L);
+    }
+    Layout layout = catalog.layout();
+    SizeSurvey.Request request = new SizeSurvey.Request(tables.stream().map(Table::log).toList());
+    Map<String, SizeSurvey.Sizes> answers =
+        fanOut.each(
+            layout.workers(),
+            WorkerFanOut.ANSWER_LIMIT,
+            worker -> routes.call(worker, SizeSurvey.METHOD, request, WorkerFanOut.ANSWER_LIMIT));
+    return Longs.asList(SizeSurvey.ofOneCopy(tables.size(), answers, layout));
   }
 
   /** What the workers hold now. Take it after the snapshot that it is to be compared with. */

@@ -148,6 +148,7 @@ public final class Controller implements AutoCloseable {
   public static void relay(RpcServer server, RpcClient client) {
     Relay.offer(server, client, WeightSurvey.METHOD);
     Relay.offer(server, client, DiskSurvey.METHOD);
+    Relay.offer(server, client, SizeSurvey.METHOD);
     Relay.offer(server, client, REBALANCE);
   }
 

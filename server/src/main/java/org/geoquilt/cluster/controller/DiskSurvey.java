@@ -61,10 +61,7 @@ public final class DiskSurvey {
             .toList();
     Set<Long> present = new HashSet<>();
     Set<Long> kept = new HashSet<>();
-    for (ChangeLog log : lasting) {
-      Stream.concat(log.listedParts(), log.withAttached().flatMap(store.layers()::presentPartsOf))
-          .forEach(part -> present.add(part.id()));
-    }
+    lasting.forEach(log -> present.addAll(SizeSurvey.partsOf(log, store)));
     Stream.concat(lasting.stream(), latest.history().logs().stream())
         .flatMap(ChangeLog::withAttached)
         .flatMap(

@@ -109,7 +109,7 @@ final class StatementCatalog {
               this::catalogAuthority,
               this::latestRoles,
               context::snapshot,
-              services.catalog().sequences(),
+              services,
               context.names(),
               own);
     }

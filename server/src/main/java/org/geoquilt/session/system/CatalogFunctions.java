@@ -60,9 +60,9 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "acldefault" -> defaultAcl();
       case "pg_get_serial_sequence" -> serialSequence();
       case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
-          new Constant(null, Type.BIGINT);
-      case "pg_size_pretty" ->
-          argument(0) instanceof Constant size && size.value() == null ? text(null) : null;
+          new RelationSizes(database).ofRelation(argument(0));
+      case "pg_indexes_size" -> new RelationSizes(database).ofIndexes(argument(0));
+      case "pg_database_size" -> new RelationSizes(database).ofDatabase(argument(0));
       // The catalogs hold an expression as its SQL.
       case "pg_get_expr" -> Expressions.cast(argument(0), Type.TEXT);
       case "pg_get_constraintdef" ->

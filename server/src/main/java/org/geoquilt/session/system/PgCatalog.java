@@ -5,8 +5,6 @@ import static org.geoquilt.session.system.SystemView.row;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
@@ -143,11 +141,7 @@ record PgCatalog(SystemCatalog database) {
   }
 
   private boolean mayCount(PgRelation relation) {
-    return database.allows(
-        relation,
-        (role, stored) ->
-            role.has(Privilege.SELECT, stored, Authority.ANY_COLUMN)
-                && !role.isSubjectToPolicies(stored));
+    return database.allows(relation, (_, stored) -> database.mayCount(stored));
   }
 
   private Object[] relation(PgRelation relation, long method) {

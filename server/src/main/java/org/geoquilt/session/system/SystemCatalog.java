@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
@@ -28,6 +29,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
 import org.geoquilt.security.RoleGraph;
+import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.PortableText;
 import org.geoquilt.sql.planner.SequenceLiterals;
@@ -49,6 +51,7 @@ public final class SystemCatalog {
   private final Supplier<RoleGraph> roles;
   private final Supplier<Map<Long, CatalogObject>> objects = Suppliers.memoize(this::listObjects);
   private final Supplier<Snapshot> snapshot;
+  private final GatewayServices services;
   private final NameResolver names;
   private final Supplier<List<SystemView>> allViews;
   private List<PgRelation> tablesAsDefined;
@@ -59,15 +62,16 @@ public final class SystemCatalog {
       Supplier<Authority> authority,
       Supplier<RoleGraph> roles,
       Supplier<Snapshot> snapshot,
-      SequenceCounters counters,
+      GatewayServices services,
       NameResolver names,
       List<SystemView> ownViews) {
     this.name = name;
     this.authority = authority;
     this.roles = Suppliers.memoize(roles::get);
     this.snapshot = snapshot;
+    this.services = services;
     this.names = names;
-    this.allViews = Suppliers.memoize(() -> listViews(counters, ownViews));
+    this.allViews = Suppliers.memoize(() -> listViews(services.catalog().sequences(), ownViews));
   }
 
   private List<SystemView> listViews(SequenceCounters counters, List<SystemView> ownViews) {
@@ -115,6 +119,10 @@ public final class SystemCatalog {
     return name;
   }
 
+  GatewayServices services() {
+    return services;
+  }
+
   /** Returns that of the statement's role. */
   Authority authority() {
     return authority.get();
@@ -160,6 +168,13 @@ public final class SystemCatalog {
   /** Whether the statement's role passes a test on a relation. It always does on a system view. */
   boolean allows(PgRelation relation, BiPredicate<Authority, CatalogObject> test) {
     return object(relation.oid()).map(stored -> test.test(authority(), stored)).orElse(true);
+  }
+
+  /** Whether the statement's role may know how many rows a relation has. */
+  boolean mayCount(CatalogObject relation) {
+    Authority role = authority();
+    return role.has(Privilege.SELECT, relation, Authority.ANY_COLUMN)
+        && !role.isSubjectToPolicies(relation);
   }
 
   /** The OID of each schema, but for the temporary ones of other sessions. */

@@ -1,8 +1,11 @@
 package org.geoquilt.expression.function.math;
 
+import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.NUMERIC;
+import static org.geoquilt.data.type.Type.TEXT;
 
+import com.google.common.collect.ImmutableList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -18,6 +21,9 @@ import org.geoquilt.expression.function.Kernel;
 
 /** Operators and functions of numerics, with the scale that PostgreSQL 15 gives each result. */
 public final class NumericFunctions {
+  private static final ImmutableList<String> SIZE_UNITS =
+      ImmutableList.of("bytes", "kB", "MB", "GB", "TB", "PB");
+
   private static final double LOG10_E = Math.log10(Math.E);
   private static final int GUARD_DIGITS = 30;
 
@@ -57,6 +63,22 @@ public final class NumericFunctions {
         .define("width_bucket", NUMERIC, NUMERIC, NUMERIC, INTEGER)
         .returns(INTEGER, NumericFunctions::widthBucket);
     registry.define("scale", NUMERIC).returns(INTEGER, row -> row.numeric(0).scale());
+    registry.define("pg_size_pretty", NUMERIC).returns(TEXT, row -> prettySize(row.numeric(0)));
+    registry
+        .define("pg_size_pretty", BIGINT)
+        .returns(TEXT, row -> prettySize(BigDecimal.valueOf(row.integer(0))));
+  }
+
+  /** Writes a number of bytes in the first unit in which it rounds to less than 10,240. */
+  private static String prettySize(BigDecimal bytes) {
+    BigDecimal limit = BigDecimal.valueOf(10 << 10);
+    BigDecimal shown = bytes;
+    int unit = 0;
+    while (shown.abs().compareTo(limit) >= 0 && unit < SIZE_UNITS.size() - 1) {
+      unit++;
+      shown = bytes.divide(BigDecimal.TWO.pow(10 * unit), 0, RoundingMode.HALF_UP);
+    }
+    return shown.toPlainString() + " " + SIZE_UNITS.get(unit);
   }
 
   private static void unary(
