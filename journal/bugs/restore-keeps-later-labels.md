@@ -1,28 +1,33 @@
 # A restore into the same cluster kept later labels
 
-**Mended** for every load that came after the last change to any table that is left. **Open** for earlier loads, where the stored data cannot tell.
-
 **Found by** an independent test of backups, by reading.
 
-**How it showed.** The tables were dropped and restored. A load from after the backup was sent again, and got 23G01, though its rows had gone with the old table. The backup's own labels kept the oids of the dropped tables, so `load --label` exited with 1.
+**How it showed.** The tables were dropped and restored. A load from after the backup was sent again, and got 23G01, though its rows had gone with the old table. The backup's own labels kept the oids of the dropped tables, so `load --label` exited with 1. A producer could also stay behind the backup, and load twice.
 
-**Cause.** A restore set the rows back, but only added to the labels.
+**Cause.** A restore set the rows back, but only added to the labels. Release 0.4 freed those that were surely lost, and only warned of the rest.
 
-**Fix.** A table that has not changed since a load cannot have its rows. So a full restore frees the labels that are later than the last change to every table that is left, sets the producers back to where they stood then, and adds the backup's. Tables that never had a row do not count, and nor does `spatial_ref_sys`.
-Warnings name the labels that are free, those that stay without a table, and the producers that stay behind the backup.
+**Fix.** `system.load_fates` gives each labelled load one of three fates, and `LaterLoads` acts on those that the backup lacks.
 
+| fate | evidence | what a full restore does |
+|---|---|---|
+| stored | All its tables are there, and none was truncated since or is empty. | The label stays. |
+| lost | It came after the last change to every table that is left, so none can have its rows. | The label is freed, and a remark says so. |
+| unknown | Neither holds, or a producer's load no longer has a record. | It changes nothing, names the load, and asks for `--stored` or `--lost`. |
+
+Tables that never had a row do not count, and nor does `spatial_ref_sys`. The steps of a bulk load follow its label, and are never asked about.
+A producer goes back to its last load that is not lost, or forward to the backup's number. It is asked about if a load between those two is not known to be stored, or if it stands behind the backup, where it may be another feed of that name.
+A producer that wrote both to a restored and to a kept table has no right number, so the operator picks one, and sends the other loads under new labels.
+A verdict that names nothing is refused, because beside `--stored '*'` a mistyped `--lost` would lose a load. A pattern answers only questions, while a full name also overrules the evidence.
+
+The question is asked once before users and the audit are made, and again just before the commit, whose answer is the one that counts.
 The labels need not fit in one transaction of the catalog. At first they were deleted just before the commit, so a restore that failed there had freed them. Now the restore writes its id into each record, and the marker that its commit creates puts that in force (`RestoreMarkers`).
 
-**What failed.** My first rule freed a label if its own tables were gone. Two independent tests then had loads stored twice, since rows outlive their table through an append, a swap or `restore --table`.
-A producer that had written both to a restored and to a surviving table has no right number at all.
+**What failed.** The first rule freed a label if its own tables were gone. Two independent tests then had loads stored twice, since rows outlive their table through an append, a swap or `restore --table`.
+No rule can do without the operator. `CREATE TABLE aside AS TABLE fixes` and `CREATE TABLE aside AS SELECT 1` leave the same catalog, and the label must stay after the first and go after the second. Recording which tables each statement read would not settle it, since a client can copy rows too.
 
-**Why the rest stays open.** `CREATE TABLE aside AS TABLE fixes` and `CREATE TABLE aside AS SELECT 1` leave the same catalog, and the label must stay after the first and go after the second. Recording which tables each statement read would not settle it, since a client can copy rows too.
-Likewise, a known producer with a lower number than the backup's may be another feed of that name, whose next loads would all get 23G01 if it were moved ahead.
+**Test.** `RestoredLabelsTest`. `testLostLoadCanBeSentAgainBesideAnotherTable` and `testKnownProducerCatchesUpWithTheBackup` failed in release 0.4. Six cases in `faults/cases` now give a verdict, and none holds by a warning any more.
 
-**Test.** In `RestoredLabelsTest`, `testLoadsThatARestoreTookBackCanBeSentAgain`, `testLoadsAfterTheLastChangeToAnyOtherTableAreTakenBack` and `testRestoreThatFailsTakesNothingBack` failed without their fixes. `testLabelsStayWhereTheirRowsMayLiveOn` and `testFeedWhoseLastLoadsHadNoRowsIsNotSetBack` guard against freeing too much.
-`testLostLoadCanBeSentAgainBesideAnotherTable` and `testKnownProducerCatchesUpWithTheBackup` are expected to fail.
-The cases `restore-frees-appended-loads`, `restore-frees-labels-of-living-rows`, `restore-lets-a-producer-load-twice`, `restore-misplaces-a-producer-of-two-tables`, `restored-labels-lose-their-tables`, `restore-leaves-a-producer-behind` and `second-restore-leaves-a-producer-ahead` hold.
-`restore-keeps-a-producers-lost-numbers` and `second-restore-skips-a-producers-loads` hold only because the restore warns. In the second, an earlier restore had placed the producer, and its next load replaced that record, so its number before then is not known.
+**Cost.** Two reads of all labels in a restore, and after its commit one read of each producer and each bucket of labels. A script that restores 9,800 producers in 98 commits took five minutes on a loaded machine. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails, so its repetition may ask more.
+A restore into another cluster in use asks about that cluster's own loads whose tables are gone.
 
-**Cost.** One read of `system.loads` in a restore, and after its commit one read of each producer and each bucket of labels. A script that restores 9,800 producers in 98 commits took five minutes on a loaded machine. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails.
-Beside other tables, a restore reaches back only as far as the records of recent loads, so the repetition of one that failed in its commit frees less.
+**Left.** A load counts as stored while its table has any row, though a `DELETE` may have moved its rows to a restored table; `--lost` with its full label frees it. A producer that sends a load while the restore sets it back fails the restore with 40001, but in the moment between that check and the commit it keeps its number.

@@ -1,5 +1,8 @@
 package org.geoquilt.cli;
 
+import org.geoquilt.client.backup.LoadVerdicts;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -48,6 +51,24 @@ final class RestoreCommand implements Callable<Integer> {
       description = "Restore the tables as they were in this named snapshot.")
   String snapshot;
 
+  @Option(
+      names = "--stored",
+      paramLabel = "LABEL",
+      description = {
+        "Say that the rows of this load, which the backup lacks, live on, so its label stays.",
+        "producer:NAME:N means its loads up to N. A final * covers all that are in question."
+      })
+  Set<String> stored = new HashSet<>();
+
+  @Option(
+      names = "--lost",
+      paramLabel = "LABEL",
+      description = {
+        "Say that the rows of this load are gone, so that it can be sent again.",
+        "producer:NAME gets the backup's number. A final * covers all that are in question."
+      })
+  Set<String> lost = new HashSet<>();
+
   @Mixin ServerOption target;
 
   @Override
@@ -65,7 +86,8 @@ final class RestoreCommand implements Callable<Integer> {
           new Restore(connection, backup, System.out::println)
               .run(
                   new RestoreSelection(
-                      Optional.ofNullable(snapshot), tables == null ? List.of() : tables));
+                      Optional.ofNullable(snapshot), tables == null ? List.of() : tables),
+ new LoadVerdicts(stored, lost));
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
     }
     return 0;

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
@@ -235,10 +236,21 @@ final class LabelArchive {
                             .orElse(load.getId() >= firstOpenId)));
   }
 
-  /** Lets the commit of an open restore free the labels of some versions. */
-  void takeBack(long restore, Range<Long> versions) {
+  /** Lets the commit of an open restore free these labels, as a version had them. */
+  void takeBack(long restore, long version, Set<String> freed) {
     RestoreMarkers restores = new RestoreMarkers(entries);
-    replaceAll(stored -> Optional.of(restores.takingBack(stored, restore, versions)));
+    freed.stream()
+        .collect(groupingBy(LabelArchive::bucketOf))
+        .forEach(
+            (bucket, some) ->
+                change(
+                    bucket,
+                    labels -> {
+                      for (String label : some) {
+                        labels.computeIfPresent(
+                            label, (_, stored) -> restores.takingBack(stored, restore, version));
+                      }
+                    }));
   }
 
   private void replaceAll(Function<CatalogProto.Load, Optional<CatalogProto.Load>> edit) {

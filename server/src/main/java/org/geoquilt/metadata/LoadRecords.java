@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.function.Predicate;
+import java.util.HashMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
@@ -260,41 +262,40 @@ public final class LoadRecords {
     producers.deleteTakenBack();
   }
 
+  /** Lets the commit of an open restore free these labels, as a version had them. */
+  public void freeLabels(long restore, long version, Set<String> labels) {
+    archiveRecent(version, labels::contains);
+    archive.takeBack(restore, version, labels);
+  }
+
   /**
-   * Lets the commit of an open restore take back the loads whose rows are surely gone. Nothing
-   * records where rows were copied, so those are the loads that came after the last change to any
-   * of the tables that are left.
-   *
-   * @param left the tables that may hold the rows of loads, as of this version
-   * @return the version up to which loads stay
+   * Lets the commit of an open restore forget some producers, or give them the numbers that {@link
+   * #restore} then adds. Each is given by the first of its labels that will be free.
    */
-  public long takeBackLost(long restore, List<Table> left, long version) {
+  public void freeProducers(long restore, long version, List<String> firstFree) {
+    Map<String, Long> numbers = new HashMap<>();
+    firstFree.stream()
+        .flatMap(label -> ProducerLabel.parse(label).stream())
+        .forEach(label -> numbers.put(label.producer(), label.number()));
+    producers.takeBack(restore, version, numbers.keySet());
+    archiveRecent(
+        version,
+        label ->
+            ProducerLabel.parse(label)
+                .filter(
+                    each -> each.number() >= numbers.getOrDefault(each.producer(), Long.MAX_VALUE))
+                .isPresent());
+  }
+
+  private void archiveRecent(long version, Predicate<String> isChosen) {
     CatalogEntries.retryUntil(entries::catchUp);
-    List<LoadRecord> recent = recent();
-    Set<Long> oids = left.stream().map(Table::oid).collect(Collectors.toSet());
-    long lastChange =
-        LongStream.concat(
-                left.stream().mapToLong(table -> table.log().version()),
-                recent.stream()
-                    .filter(load -> !Collections.disjoint(load.tables(), oids))
-                    .mapToLong(LoadRecord::version))
-            .max()
-            .orElse(0);
-    // Where the producers stood is known only as far back as the records of loads go.
-    long after = lastChange == 0 ? 0 : Math.max(lastChange, trimmedThrough());
-    if (after >= version) {
-      return after;
-    }
-    Range<Long> lost = Range.openClosed(after, version);
-    producers.takeBack(restore, after, version);
     trimmer.archiveNow(
-        recent.stream()
-            .filter(load -> load.label() != null && lost.contains(load.version()))
+        recent().stream()
+            .filter(load -> load.label() != null && load.version() <= version)
+            .filter(load -> isChosen.test(load.label()))
             .map(LoadRecord::version)
             .distinct()
             .toList());
-    archive.takeBack(restore, lost);
-    return after;
   }
 
   /** See {@link LoadTrimmer#keepLast}. */

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import java.util.Collections;
@@ -215,47 +216,34 @@ public final class ProducerRecords {
   }
 
   /**
-   * Lets the commit of an open restore set the producers back to where they stood at one version,
-   * unless they go on after another. Where a restore has placed a producer in between, its earlier
-   * number is not known, so it goes back only if no load at all is to stay.
+   * Lets the commit of an open restore take back the records of these producers. Fails with 40001
+   * if one has gone on since the version at which that was decided.
    */
-  void takeBack(long restore, long after, long through) {
-    Map<String, Long> earlier = after == 0 ? Map.of() : numbersAt(after);
+  void takeBack(long restore, long version, Set<String> producers) {
     RestoreMarkers restores = new RestoreMarkers(entries);
-    replaceAll(
+    replace(
+        producers.stream().map(ProducerRecords::path).toList(),
         stored -> {
-          if (restores
-              .counting(stored)
-              .filter(last -> after == 0 || last.getVersion() > 0)
-              .isEmpty()) {
-            return Optional.of(stored);
+          if (restores.committed(stored).filter(last -> last.getVersion() > version).isPresent()) {
+            throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "producer \"%s\" has sent a load during the restore"
+                    .formatted(labelOf(stored).producer()),
+                "Stop the producer, and run the restore again.",
+                null);
           }
-          CatalogProto.Load last = restores.counting(stored).orElseThrow();
-          CatalogProto.Load taken =
-              restores.takingBack(stored, restore, Range.openClosed(after, through));
-          String producer = labelOf(last).producer();
-          return Optional.of(
-              earlier.containsKey(producer)
-                  ? restores.merge(taken, position(restore, last, earlier.get(producer)))
-                  : taken);
+          return Optional.of(restores.takingBack(stored, restore, version));
         });
-  }
-
-  private static CatalogProto.Load position(long restore, CatalogProto.Load last, long number) {
-    CatalogProto.Load.Builder position = CatalogProto.Load.newBuilder().setId(restore);
-    if (last.hasAuthor()) {
-      position.setAuthor(last.getAuthor());
-    }
-    return position.setLabel("producer:" + labelOf(last).producer() + ":" + number).build();
   }
 
   /** Deletes the records that restores have taken back. */
   void deleteTakenBack() {
-    replaceAll(new RestoreMarkers(entries)::withoutTakenBack);
+    replace(paths(), new RestoreMarkers(entries)::withoutTakenBack);
   }
 
-  private void replaceAll(Function<CatalogProto.Load, Optional<CatalogProto.Load>> edit) {
-    for (String path : paths()) {
+  private void replace(
+      List<String> paths, Function<CatalogProto.Load, Optional<CatalogProto.Load>> edit) {
+    for (String path : paths) {
       CatalogEntries.retryUntil(
           () ->
               entries

@@ -86,13 +86,13 @@ final class RestoreMarkers {
         : added.toBuilder().addAllOtherRestores(others).build();
   }
 
-  /** Has the records of some versions count only until an open restore commits. */
-  CatalogProto.Load takingBack(CatalogProto.Load stored, long restore, Range<Long> taken) {
+  /** Has the records up to a version count only until an open restore commits. */
+  CatalogProto.Load takingBack(CatalogProto.Load stored, long restore, long through) {
     return joined(
         attemptsIn(stored)
             .map(
                 each ->
-                    versionOf(each).filter(taken).isEmpty()
+                    versionOf(each).filter(version -> version <= through).isEmpty()
                         ? each
                         : each.toBuilder()
                             .clearTakenBackBy()

@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import java.util.Set;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -95,16 +96,16 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         transaction.soleCommand().requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
-      case "system.forget_lost_loads/0" -> {
+      case "system.free_labels/list", "system.free_producers/list" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
-        Snapshot latest = services.catalog().latest();
-        long after =
-            services
-                .catalog()
-                .loadRecords()
-                .takeBackLost(load.id(), tablesOfLoads(latest.namespace()), latest.version());
-        notices.accept(Notice.of("the commit will take back the loads after version " + after));
+        long version = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
+        List<String> labels = arguments.subList(1, arguments.size());
+        if (call.procedure().equals("system.free_labels")) {
+          services.catalog().loadRecords().freeLabels(load.id(), version, Set.copyOf(labels));
+        } else {
+          services.catalog().loadRecords().freeProducers(load.id(), version, labels);
+        }
       }
       case "system.create_snapshot/1" ->
           history.createSnapshot(arguments.getFirst().strip(), context.setting(Setting.AS_OF));
@@ -174,17 +175,6 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
             : TableName.ofListed(text, name -> text.equals(name.schema() + "." + name.name())));
   }
 
-  /** Leaves out the list of reference systems, which GDAL and a restore fill unasked. */
-  private static List<Table> tablesOfLoads(Namespace namespace) {
-    return namespace.tables().stream()
-        .filter(table -> table.storesRows() && !namespace.isTemporary(table))
-        .filter(
-            table ->
-                table.schema() != Schema.PUBLIC.oid()
-                    || !table.name().equals(AddedSystems.TABLE.name()))
-        .toList();
-  }
-
   /** Moves a table's sequences past a number. The backups of earlier releases call this. */
   private void advance(Table table, long used, Namespace namespace) {
     for (Column column : table.columns()) {
@@ -207,6 +197,9 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
     boolean fives = call.procedure().matches("system\\.restore_(plain_)?labels") && count % 5 == 0;
     if (call.procedure().equals("system.restore_audit") && count % AuditView.COLUMNS == 0) {
       return call.procedure() + "/nines";
+    }
+    if (call.procedure().startsWith("system.free_") && count > 0) {
+      return call.procedure() + "/list";
     }
     return call.procedure() + "/" + (pairs ? "pairs" : fives ? "fives" : count);
   }

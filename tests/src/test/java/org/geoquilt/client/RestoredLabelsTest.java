@@ -1,5 +1,9 @@
 package org.geoquilt.client;
 
+import org.geoquilt.client.backup.RestoreSelection;
+import org.geoquilt.client.backup.LoadVerdicts;
+import org.junit.jupiter.api.AfterEach;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
@@ -18,9 +21,53 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Checks that labels and producers come back as they were, however often a restore is tried. */
 class RestoredLabelsTest extends RestoreFixture {
   private static void load(String label) throws SQLException {
+    load(label, "fixes");
+  }
+
+  private static void load(String label, String table) throws SQLException {
     try (SqlClient feed = new SqlClient(cluster.connect())) {
       feed.run("SET geoquilt.load_label = '" + label + "'");
-      feed.run("INSERT INTO fixes VALUES (1)");
+      feed.run("INSERT INTO " + table + " VALUES (1)");
+    }
+  }
+
+  private List<String> restore(Set<String> stored, Set<String> lost) throws Exception {
+    List<String> remarks = new ArrayList<>();
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup, remarks::add)
+          .run(RestoreSelection.EVERYTHING, new LoadVerdicts(stored, lost));
+    }
+    return remarks;
+  }
+
+  /** Checks that a restore without verdicts asks just this, and changes nothing. */
+  private void assertAsks(String... questions) throws SQLException {
+    List<String> before = state();
+    assertThatThrownBy(() -> trip.restore(backup))
+        .isInstanceOf(IllegalStateException.class)
+        .satisfies(
+            refusal ->
+                assertThat(refusal.getMessage().lines().filter(line -> line.startsWith("  ")))
+                    .map(String::strip)
+                    .containsExactlyInAnyOrder(questions));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  private static List<String> state() throws SQLException {
+    List<String> lines = trip.contents();
+    lines.addAll(sql.run("SELECT label FROM system.loads WHERE label <> '' ORDER BY 1"));
+    lines.addAll(positions());
+    return lines;
+  }
+
+  private static List<String> positions() throws SQLException {
+    return sql.run("SELECT name, number FROM system.producers ORDER BY 1");
+  }
+
+  @AfterEach
+  void forgetProducers() throws SQLException {
+    for (String name : sql.run("SELECT name FROM system.producers")) {
+      sql.run("CALL system.forget_producer('" + name + "')");
     }
   }
 
@@ -120,7 +167,12 @@ class RestoredLabelsTest extends RestoreFixture {
     load(label);
     load("producer:kept:1");
     sql.run(move);
-    trip.restore(backup);
+    if (move.contains("RENAME")) {
+      trip.restore(backup);
+    } else {
+      assertAsks(label, "producer:kept, with the loads 1 to 1");
+      restore(Set.of("*"), Set.of());
+    }
 
     for (String stored : List.of(label, "producer:kept:1")) {
       assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
@@ -140,10 +192,8 @@ class RestoredLabelsTest extends RestoreFixture {
     load("producer:raft:3");
     load("producer:kite:1");
     sql.run("DROP TABLE fixes");
-    List<String> remarks = new ArrayList<>();
-    try (Connection connection = cluster.connect()) {
-      new Restore(connection, backup, remarks::add).run();
-    }
+    assertAsks("copied", "producer:raft, with the loads 2 to 2");
+    List<String> remarks = restore(Set.of("copied", "producer:raft"), Set.of());
 
     for (String stored : List.of("copied", "producer:raft:2")) {
       assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
@@ -151,10 +201,10 @@ class RestoredLabelsTest extends RestoreFixture {
     for (String lost : List.of("uncopied", "producer:raft:3", "producer:kite:1")) {
       load(lost);
     }
-    assertThat(remarks).hasSize(2);
-    assertThat(remarks.getFirst())
-        .endsWith("send them again: uncopied, producer:raft:3, producer:kite:1");
-    assertThat(remarks.getLast()).contains("stay committed", " copied", "producer:raft:2");
+    assertThat(remarks)
+        .singleElement()
+        .asString()
+        .endsWith("send them again: uncopied, producer:kite:1, producer:raft:3");
     sql.run("CALL system.forget_producer('raft')");
     sql.run("CALL system.forget_producer('kite')");
   }
@@ -183,14 +233,13 @@ class RestoredLabelsTest extends RestoreFixture {
     sql.run("CALL system.forget_producer('slow')");
     load("producer:slow:1");
     sql.run("CREATE TABLE aside AS TABLE fixes; DROP TABLE fixes");
-    List<String> remarks = new ArrayList<>();
-    try (Connection connection = cluster.connect()) {
-      new Restore(connection, backup, remarks::add).run();
-    } finally {
-      sql.run("CALL system.forget_producer('slow')");
-    }
+    assertAsks(
+        "producer:slow stands at 1 here and at 2 in the backup. If both are one feed, give"
+            + " --stored producer:slow:2, and otherwise --stored producer:slow:1");
+    assertThatThrownBy(() -> restore(Set.of("*"), Set.of())).hasMessageContaining("stands at 1");
+    restore(Set.of("producer:slow:1"), Set.of());
 
-    assertThat(remarks).last().asString().endsWith("stored up to: producer:slow:2");
+    assertThat(positions()).containsExactly("slow|1");
   }
 
   @Test
@@ -201,14 +250,11 @@ class RestoredLabelsTest extends RestoreFixture {
         "BEGIN; CREATE TABLE fixes (n int); CALL system.restore_labels('producer:fast:4', '', '', '', '{}'); COMMIT");
     load("producer:fast:5");
     sql.run("DROP TABLE fixes");
-    List<String> remarks = new ArrayList<>();
-    try (Connection connection = cluster.connect()) {
-      new Restore(connection, backup, remarks::add).run();
-    } finally {
-      sql.run("CALL system.forget_producer('fast')");
-    }
+    assertAsks("producer:fast, with the loads 1 to 4");
+    List<String> remarks = restore(Set.of("producer:fast:2"), Set.of());
 
-    assertThat(remarks).last().asString().contains("stay committed", "producer:fast:4");
+    assertThat(positions()).containsExactly("fast|2");
+    assertThat(remarks).last().asString().endsWith("send them again: producer:fast:3 to 5");
   }
 
   @Test
@@ -219,7 +265,8 @@ class RestoredLabelsTest extends RestoreFixture {
     load("producer:spared:2");
     sql.run("DROP TABLE fixes");
     sql.run(
-        "BEGIN; CREATE TABLE fixes (n int); CALL system.forget_lost_loads();"
+        "BEGIN; CREATE TABLE fixes (n int); CALL system.free_labels(1000000, 'spared');"
+            + " CALL system.free_producers(1000000, 'producer:spared:2');"
             + " CALL system.restore_labels('producer:spared:1', '', '', '', '{}'); ROLLBACK");
     sql.run("CALL system.forget_labels(0)");
     sql.run("CREATE TABLE fixes (n int)");
@@ -232,19 +279,18 @@ class RestoredLabelsTest extends RestoreFixture {
   }
 
   @Test
-  @KnownBug(name = "restore-keeps-later-labels", failsWith = "is already committed")
   void testLostLoadCanBeSentAgainBesideAnotherTable() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");
     trip.backUp(backup);
     load("lost");
     sql.run("DROP TABLE fixes; CREATE TABLE unrelated AS SELECT 1 AS n");
-    trip.restore(backup);
+    assertAsks("lost");
+    restore(Set.of(), Set.of("lost"));
 
     assertThatCode(() -> load("lost")).doesNotThrowAnyException();
   }
 
   @Test
-  @KnownBug(name = "restore-keeps-later-labels", failsWith = "behind|2")
   void testKnownProducerCatchesUpWithTheBackup() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");
     load("producer:behind:1");
@@ -253,10 +299,79 @@ class RestoredLabelsTest extends RestoreFixture {
     sql.run("CALL system.forget_producer('behind')");
     load("producer:behind:1");
     sql.run("DROP TABLE fixes; CREATE TABLE unrelated AS SELECT 1 AS n");
-    trip.restore(backup);
-    List<String> positions = sql.run("SELECT name, number FROM system.producers");
-    sql.run("CALL system.forget_producer('behind')");
+    restore(Set.of("producer:behind:2"), Set.of());
 
-    assertThat(positions).contains("behind|2");
+    assertThat(positions()).containsExactly("behind|2");
+  }
+
+  @Test
+  void testEachLabelGetsItsOwnVerdictAndMistakesAreRefused() throws Exception {
+    sql.run("CREATE USER absent PASSWORD 'secret'");
+    sql.run("CREATE TABLE fixes (n int)");
+    load("saved");
+    trip.backUp(backup);
+    for (String label : List.of("day 1", "day 2", "night 1", "producer:owl:1")) {
+      load(label);
+    }
+    sql.run("CREATE TABLE aside AS TABLE fixes; DROP TABLE fixes");
+    sql.run("DROP USER absent");
+    load("beside", "aside");
+    assertAsks("day 1", "day 2", "night 1", "producer:owl, with the loads 1 to 1");
+    assertThatThrownBy(() -> restore(Set.of("*"), Set.of("dya 1"))).hasMessageEndingWith("dya 1");
+    assertThatThrownBy(() -> restore(Set.of("day*"), Set.of())).hasMessageContaining("night 1");
+    assertThatThrownBy(() -> restore(Set.of("producer:owl:2"), Set.of("*")))
+        .hasMessageContaining("cannot be 2");
+    restore(Set.of("day*"), Set.of("*", "day 2"));
+
+    for (String stored : List.of("saved", "day 1", "beside")) {
+      assertThatThrownBy(() -> load(stored)).hasFieldOrPropertyWithValue("SQLState", "23G01");
+    }
+    for (String lost : List.of("day 2", "night 1", "producer:owl:1")) {
+      load(lost);
+    }
+    assertThat(sql.run("SELECT tables FROM system.loads WHERE label = 'saved'"))
+        .containsExactly("{fixes}");
+  }
+
+  @Test
+  void testLoadsWhoseTablesAreKeptOrSavedNeedNoVerdict() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:both:1");
+    trip.backUp(backup);
+    sql.run("CREATE TABLE aside (n int); CREATE TABLE staged AS SELECT 1 AS n");
+    load("bulk [1/1] share 1/1 ab for 7", "staged");
+    sql.run("SET geoquilt.load_label = 'bulk'");
+    sql.run("CALL system.append('staged', 'aside')");
+    load("producer:both:2", "aside");
+    load("producer:other:1", "aside");
+    load("producer:both:3");
+    sql.run("DROP TABLE fixes");
+    trip.restore(backup);
+
+    assertThat(positions()).containsExactly("both|2", "other|1");
+    assertThatThrownBy(() -> load("bulk")).hasFieldOrPropertyWithValue("SQLState", "23G01");
+  }
+
+  @Test
+  void testLoadThatPassedThroughAnEmptiedTableIsInQuestion() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    trip.backUp(backup);
+    sql.run("CREATE TABLE inbox (n int)");
+    load("passed", "inbox");
+    sql.run("INSERT INTO fixes TABLE inbox; TRUNCATE inbox");
+    load("waiting", "inbox");
+    sql.run("DROP TABLE fixes");
+
+    assertAsks("passed");
+  }
+
+  @Test
+  void testOnlyAnAdministratorSeesTheFates() throws Exception {
+    sql.run("CREATE USER rita PASSWORD 'secret' IN ROLE reader");
+    sql.run("SET ROLE rita");
+    String failure = sql.failure("TABLE system.load_fates");
+    sql.run("RESET ROLE");
+
+    assertThat(failure).contains("42501");
   }
 }

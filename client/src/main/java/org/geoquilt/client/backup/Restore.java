@@ -68,8 +68,18 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     return run(RestoreSelection.EVERYTHING);
   }
 
-  /** Returns the manifest of what was restored. */
   public Manifest run(RestoreSelection selection) throws IOException, SQLException {
+    return run(selection, LoadVerdicts.NONE);
+  }
+
+  /** Returns the manifest of what was restored. */
+  public Manifest run(RestoreSelection selection, LoadVerdicts verdicts)
+      throws IOException, SQLException {
+    boolean isFull = selection.equals(RestoreSelection.EVERYTHING);
+    if (!isFull && !verdicts.equals(LoadVerdicts.NONE)) {
+      throw new IllegalArgumentException(
+          "only a full restore changes labels, so --table and --snapshot take no --stored or --lost");
+    }
     try (Statement settings = connection.createStatement()) {
       settings.execute(OWN_SETTINGS);
     }
@@ -84,7 +94,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     RestoredBindings bindings = new RestoredBindings(before, backup);
     SavedSchemaRights ofSchemas =
         SavedSchemaRights.choose(
-            manifest.definitions(), before, selection.equals(RestoreSelection.EVERYTHING));
+            manifest.definitions(), before, isFull);
     boolean mergesSystems = mergesSystems(backup, manifest);
     Set<String> staging = stagingTables(manifest);
     Set<String> omitted = new HashSet<>(Sets.union(staging, bindings.unchangedFunctions()));
@@ -106,6 +116,10 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     connection.rollback();
 
     connection.setAutoCommit(true);
+    if (isFull) {
+      // An open question must not change anything either.
+      LaterLoads.decide(connection, manifest.labels(), verdicts);
+    }
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
     boolean hadNoTables = before.stream().noneMatch(Manifest.Definition::isPlainTable);
@@ -128,10 +142,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest));
-    if (selection.equals(RestoreSelection.EVERYTHING)) {
-      said.addAll(new LaterLoads(connection, manifest).takeBack());
+    if (isFull) {
+      said.addAll(LaterLoads.decide(connection, manifest.labels(), verdicts).apply(connection));
     }
-    SavedLabel.restoreAll(connection, manifest.labels());
     manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));

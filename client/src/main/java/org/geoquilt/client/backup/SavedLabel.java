@@ -62,23 +62,24 @@ public record SavedLabel(
     return labels;
   }
 
+  /** Makes labels and producers' positions part of the open transaction. */
+  static void restoreAll(Connection connection, List<SavedLabel> plain, List<SavedLabel> positions)
+      throws SQLException {
+    call(connection, "system.restore_plain_labels", plain);
+    call(connection, "system.restore_labels", positions);
+  }
+
   /**
-   * Makes the labels part of the open transaction, which must have created their tables. The steps
-   * of unfinished loads are left out, as their staging tables are.
+   * Returns the labels that are no producer's. The steps of unfinished loads are left out, as their
+   * staging tables are.
    */
-  static void restoreAll(Connection connection, List<SavedLabel> labels) throws SQLException {
+  static List<SavedLabel> plainAmong(List<SavedLabel> labels) {
     Set<String> unfinished =
         BulkLoad.unfinishedStepsAmong(Lists.transform(labels, SavedLabel::label));
-    Map<Boolean, List<SavedLabel>> byForm =
-        labels.stream()
-            .filter(each -> !unfinished.contains(each.label))
-            .collect(Collectors.partitioningBy(each -> PRODUCER.matcher(each.label).matches()));
-    call(connection, "system.restore_labels", byForm.get(false));
-    call(connection, "system.restore_labels", positionsAmong(byForm.get(true)));
-    call(
-        connection,
-        "system.restore_plain_labels",
-        byForm.get(true).stream().filter(SavedLabel::plain).toList());
+    return labels.stream()
+        .filter(each -> !unfinished.contains(each.label))
+        .filter(each -> each.plain || !PRODUCER.matcher(each.label).matches())
+        .toList();
   }
 
   /**
@@ -86,7 +87,9 @@ public record SavedLabel(
    * it is forgotten, so they tell only its tables and its user, whom release 0.3.0 did not save
    * with the position.
    */
-  private static List<SavedLabel> positionsAmong(List<SavedLabel> numbered) {
+  static List<SavedLabel> positionsAmong(List<SavedLabel> labels) {
+    List<SavedLabel> numbered =
+        labels.stream().filter(each -> PRODUCER.matcher(each.label).matches()).toList();
     Map<String, SavedLabel> loads = new HashMap<>();
     numbered.stream()
         .filter(each -> !each.rows.isEmpty())
@@ -107,7 +110,7 @@ public record SavedLabel(
   }
 
   /** Whether it says where a producer stands. */
-  boolean isPosition() {
+  private boolean isPosition() {
     return rows.isEmpty() && !plain && PRODUCER.matcher(label).matches();
   }
 

@@ -147,6 +147,11 @@ public final class BulkLoad {
     return LoadLabels.ofUnpublishedSteps(labels);
   }
 
+  /** Returns the label of the bulk load, if this label records one of its steps. */
+  public static Optional<String> loadOfStep(String label) {
+    return LoadLabels.loadOfStep(label);
+  }
+
   /** The statement that throws away what a load that failed has stored. */
   public String givingUp() {
     return staging.dropping();

@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import java.util.Optional;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -85,12 +86,12 @@ record LoadLabels(String label, int machines, Map<String, Long> committed, Set<S
   static Set<String> ofUnpublishedSteps(List<String> labels) {
     Set<String> committed = Set.copyOf(labels);
     return labels.stream()
-        .filter(
-            label -> {
-              Matcher step = STEP.matcher(label);
-              return step.matches() && !committed.contains(step.group(1));
-            })
+        .filter(label -> loadOfStep(label).filter(load -> !committed.contains(load)).isPresent())
         .collect(Collectors.toSet());
+  }
+
+  static Optional<String> loadOfStep(String label) {
+    return Optional.of(STEP.matcher(label)).filter(Matcher::matches).map(step -> step.group(1));
   }
 
   private static String prefix(String label, int machine, int machines) {

@@ -241,9 +241,9 @@ final class TableAccess {
     return query instanceof TableScan scan ? scan : firstTableOf(query.getInput(0));
   }
 
-  /** These two show an administrator secrets, which another's view could pass on to its owner. */
+  /** These show an administrator secrets, which another's view could pass on to its owner. */
   void checkCanReadSystemTable(String name) {
-    if (Set.of("system.audit", "system.definitions").contains(name)
+    if (Set.of("system.audit", "system.definitions", "system.load_fates").contains(name)
         && rights.authority().holds(Role.ADMINISTRATOR)
         && !authority().holds(Role.ADMINISTRATOR)) {
       throw new SqlException(

@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.session.system.LoadFatesView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +93,7 @@ final class StatementCatalog {
           new ProducersView(services.catalog().loadRecords().producers(), context::snapshot)
               .view());
       own.add(new PlainLabelsView(services.catalog().loadRecords()).view());
+      own.add(new LoadFatesView(services.catalog(), access, AddedSystems.TABLE).view());
       own.add(new AuditView(services.catalog().audit(), access).view());
       own.addAll(new HistoryViews(services.catalog(), context::latestDefinitions).views());
       own.add(new PgStatActivity(services, access).view());
