@@ -11,6 +11,10 @@
 
 **Fix.** It now marks the readers of tables that have policies on either day. No independent test has tried that.
 
-**Test.** `RestoreBesideOthersTest.testViewOfAListThatWasProtectedLaterRunsAsItsReader` failed without the fix.
+A materialised view that reads a closed table becomes a plain table, with a warning that gives its query (`ClosedReaders`). It stays a view if it reads that table directly and its owner is not subject to row security there, which is the usual case.
+The client decides this, so that it also holds for backups that 0.4 wrote. Such a snapshot does not say which tables had policies, so if it has no policy at all, every table with row security counts as closed.
+A view that has lost its owner counts as closed too. An administrator's materialised view over it would otherwise be refreshed with the administrator's sight.
 
-**Still open.** No fix was tried for the materialised view, whose case is in `faults/cases/expected-failures`. It could become a plain table, as it does beside a namesake. Until then, give a closed table its policies back before anybody refreshes its views.
+**Test.** In `RestoreBesideOthersTest`, `testViewOfAListThatWasProtectedLaterRunsAsItsReader`, `testMaterialisedViewOfAClosedListIsNotRefreshed` and `testRefreshDoesNotReadAsTheAdministratorThroughAViewThatLostItsOwner` failed without their fixes.
+
+**Cost.** A restore reads the definitions once more, and the operator has to create such a view again after giving the table its policies.

@@ -144,6 +144,53 @@ class RestoreBesideOthersTest extends RestoreFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testMaterialisedViewOfAClosedListIsNotRefreshed(boolean ofSnapshot) throws Exception {
+    sql.run("DROP ROLE IF EXISTS clerks, guards; CREATE ROLE clerks; CREATE ROLE guards");
+    sql.run("GRANT reader TO guards");
+    sql.run(
+        """
+        CREATE TABLE rare AS SELECT 2 AS id; ALTER TABLE rare ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY listed ON rare USING (true); CREATE POLICY kept ON rare TO clerks USING (true);
+        CREATE TABLE t AS SELECT generate_series(1, 2) AS id; CREATE VIEW listed AS TABLE rare;
+        CREATE MATERIALIZED VIEW common AS SELECT id FROM t EXCEPT TABLE rare;
+        CREATE MATERIALIZED VIEW indirect AS SELECT id FROM t EXCEPT TABLE listed;
+        CREATE MATERIALIZED VIEW own AS SELECT id FROM t EXCEPT TABLE rare;
+        ALTER VIEW listed OWNER TO guards; ALTER MATERIALIZED VIEW common OWNER TO guards;
+        ALTER MATERIALIZED VIEW indirect OWNER TO guards
+        """);
+    backUpWithSnapshot("CREATE POLICY more ON rare USING (false)");
+    trip.empty();
+    sql.run("DROP ROLE clerks");
+    List<String> remarks =
+        restore(ofSnapshot ? "s" : null, "rare", "t", "listed", "common", "indirect", "own");
+
+    assertThat(sql.run("SELECT matviewname FROM pg_matviews")).containsExactly("own");
+    assertThat(remarks).anyMatch(remark -> remark.contains("common would use rare"));
+    sql.run("REFRESH MATERIALIZED VIEW own");
+    assertThat(sql.run("TABLE common UNION TABLE indirect UNION TABLE own")).containsExactly("1");
+  }
+
+  @Test
+  void testRefreshDoesNotReadAsTheAdministratorThroughAViewThatLostItsOwner() throws Exception {
+    sql.run("CREATE ROLE leavers IN ROLE reader");
+    sql.run(
+        """
+        CREATE TABLE t AS SELECT generate_series(1, 2) AS id; ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY common ON t USING (id = 1);
+        CREATE VIEW open AS TABLE t; ALTER VIEW open OWNER TO leavers;
+        CREATE MATERIALIZED VIEW published AS TABLE open
+        """);
+    trip.backUp(backup);
+    trip.empty();
+    sql.run("DROP ROLE leavers");
+    restore(null, "t", "open", "published");
+
+    assertThat(sql.run("SELECT matviewname FROM pg_matviews")).isEmpty();
+    assertThat(sql.run("TABLE published")).containsExactly("1");
+  }
+
   @Test
   void testViewOfAListThatWasProtectedLaterRunsAsItsReader() throws Exception {
     sql.run("DROP ROLE IF EXISTS rangers; CREATE ROLE rangers; GRANT reader TO rangers");

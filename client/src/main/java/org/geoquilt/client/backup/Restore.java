@@ -141,7 +141,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(defineRights(manifest, relations, ofSchemas.restored()));
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
-    said.addAll(bindings.closeMisbound(connection, manifest));
+    said.addAll(bindings.closeMisbound(connection, manifest, selection.snapshot().isPresent()));
     if (isFull) {
       said.addAll(LaterLoads.decide(connection, manifest.labels(), verdicts).apply(connection));
     }

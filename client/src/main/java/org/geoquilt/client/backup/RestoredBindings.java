@@ -103,9 +103,9 @@ final class RestoredBindings {
 
   /**
    * Closes each of the restored relations that relies on a namesake or on a later overload, be it
-   * through views and functions, and returns a remark for it.
+   * through views and functions, and then the {@link ClosedReaders}. Returns a remark for each.
    */
-  List<String> closeMisbound(Connection connection, Manifest restored) throws SQLException {
+  List<String> closeMisbound(Connection connection, Manifest restored, boolean isSnapshot) throws SQLException {
     Map<String, String> causes = misbound(connection);
     List<String> remarks = new ArrayList<>();
     for (Manifest.Definition each : Inventory.of(restored.definitions()).objects.values()) {
@@ -117,52 +117,31 @@ final class RestoredBindings {
           "Warning: %s would use %s, which is not what it used in the backup. So %s"
               .formatted(each.name(), causes.get(each.name()), consequence(each, restored)));
     }
-    remarks.addAll(closeReadersOfClosed(connection, restored));
+    Map<String, Manifest.Definition> objects = Inventory.of(restored.definitions()).objects;
+    for (Map.Entry<String, String> reader :
+        new ClosedReaders(connection, restored)
+            .find(viewsWithoutOwner(connection, objects), isSnapshot)
+            .entrySet()) {
+      close(connection, reader.getKey());
+      remarks.add(
+          "Warning: %s would use %s, whose rows are now hidden. So %s"
+              .formatted(
+                  reader.getKey(),
+                  reader.getValue(),
+                  consequence(objects.get(reader.getKey()), restored)));
+    }
     return remarks;
   }
 
-  /**
-   * A closed table looks empty, so a policy or view that hides what it lists would hide nothing.
-   */
-  private static List<String> closeReadersOfClosed(Connection connection, Manifest restored)
-      throws SQLException {
-    Set<String> guarded = new HashSet<>();
-    Deque<String> waiting = new ArrayDeque<>();
-    Set<String> withPolicies =
-        Set.copyOf(
-            TextResults.values(
-                connection,
-                "SELECT name FROM system.definitions WHERE kind = 'rights' AND sql LIKE 'CREATE POLICY%'"));
-    for (Manifest.Definition each : restored.definitions()) {
-      if (each.kind().equals("broken policy")
-          || (each.isPolicy() && !withPolicies.contains(each.name()))) {
-        waiting.add(each.name());
-      } else if (each.isPolicy() || each.kind().equals("view")) {
-        guarded.add(each.name());
-      }
-    }
-    if (waiting.isEmpty()) {
-      return List.of();
-    }
-    SetMultimap<String, String> users = LinkedHashMultimap.create();
-    TextResults.rows(connection, DEPENDENCIES)
-        .forEach(row -> users.put(row.getLast(), row.getFirst()));
-    Map<String, Manifest.Definition> objects = Inventory.of(restored.definitions()).objects;
-    Set<String> reached = new HashSet<>(waiting);
-    List<String> remarks = new ArrayList<>();
-    while (!waiting.isEmpty()) {
-      String used = waiting.remove();
-      for (String user : Iterables.filter(users.get(used), reached::add)) {
-        waiting.add(user);
-        if (guarded.contains(user)) {
-          close(connection, user);
-          remarks.add(
-              "Warning: %s would use %s, whose rows are now hidden. So %s"
-                  .formatted(user, used, consequence(objects.get(user), restored)));
-        }
-      }
-    }
-    return remarks;
+  private Set<String> viewsWithoutOwner(
+      Connection connection, Map<String, Manifest.Definition> restored) throws SQLException {
+    Map<String, String> owners = Inventory.of(Manifest.Definition.readAll(connection)).owners;
+    return restored.values().stream()
+        .filter(each -> each.kind().equals("view"))
+        .map(Manifest.Definition::name)
+        .filter(name -> saved.owners.containsKey(name))
+        .filter(name -> !saved.owners.get(name).equals(owners.get(name)))
+        .collect(Collectors.toSet());
   }
 
   private static void close(Connection connection, String relation) throws SQLException {
