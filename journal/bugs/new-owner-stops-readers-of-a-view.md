@@ -10,4 +10,4 @@
 
 **Test.** Two of the four rows of `ResumedCursorTest.testRunningQueryStopsOnlyIfItHasLostWhatItReads` failed without the fix. The other two show that a real loss still stops the query.
 
-**Cost.** A running query goes on if its view's new owner cannot read the table. The next statement or `FETCH` fails.
+**Cost.** That last rule let queries outlive a `REVOKE`, and [was replaced](changed-view-spares-a-running-query.md).

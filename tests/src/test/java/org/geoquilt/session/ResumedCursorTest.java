@@ -138,6 +138,10 @@ class ResumedCursorTest extends RightsFixture {
           narrowed   |       | 57014 | REVOKE SELECT ON $ FROM ann; GRANT SELECT (n) ON $ TO ann
           shifted    |       | 42501 | REVOKE SELECT ON $ FROM ann; GRANT SELECT (note) ON $ TO ann
           unlent     | _view | 42501 | ALTER TABLE $ OWNER TO geoquilt
+          reworded   | _view | 57014 | CREATE OR REPLACE VIEW $_view AS SELECT * FROM $ WHERE n > 0
+          rewritten  | _view | 42501 | CREATE OR REPLACE VIEW $_view AS TABLE $_witness; REVOKE SELECT ON $ FROM $_owner
+          inherited  | _view | 42501 | ALTER VIEW $_view OWNER TO ann; REVOKE SELECT ON $ FROM ann
+          unowned    | _view | 42501 | ALTER VIEW $_view SET (security_invoker); REVOKE SELECT ON $ FROM ann
           """)
   void testRunningQueryStopsOnlyIfItHasLostWhatItReads(
       String table, String suffix, String state, String change) throws SQLException {

@@ -65,10 +65,14 @@ public record CommittedStates(Snapshot pinned, Snapshot latest) {
 
   /** Whether two states of a view or function have one text, and read with one role's rights. */
   static boolean showSameRows(CatalogObject one, CatalogObject other) {
-    return meaning(one).equals(meaning(other)) && lenderOf(one).equals(lenderOf(other));
+    return haveSameText(one, other) && lenderOf(one).equals(lenderOf(other));
   }
 
-  private static Optional<String> lenderOf(CatalogObject text) {
+  static boolean haveSameText(CatalogObject one, CatalogObject other) {
+    return meaning(one).equals(meaning(other));
+  }
+
+  static Optional<String> lenderOf(CatalogObject text) {
     return Optional.of(text.owningRole())
         .filter(
             _ ->

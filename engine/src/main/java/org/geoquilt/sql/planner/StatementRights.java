@@ -298,7 +298,7 @@ public final class StatementRights {
         planned
             .filter(then -> then.version() < later.version())
             .map(then -> new CommittedStates(then, later))
-            .ifPresent(since -> running.check(needs, since, this::authorityOf));
+            .ifPresent(since -> running.check(needs, role, since, this::authorityOf));
   }
 
   /** Requires SELECT on a whole table, of which the statement names only these columns. */
