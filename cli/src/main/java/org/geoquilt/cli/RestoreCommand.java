@@ -1,15 +1,15 @@
 package org.geoquilt.cli;
 
-import org.geoquilt.client.backup.LoadVerdicts;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.geoquilt.client.backup.LoadVerdicts;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
@@ -87,7 +87,7 @@ final class RestoreCommand implements Callable<Integer> {
               .run(
                   new RestoreSelection(
                       Optional.ofNullable(snapshot), tables == null ? List.of() : tables),
- new LoadVerdicts(stored, lost));
+                  new LoadVerdicts(stored, lost));
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
     }
     return 0;

@@ -6,12 +6,14 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
@@ -225,6 +227,11 @@ final class SecondaryIndex implements Segment {
   @Override
   public Vector read(int other, int[] rows) {
     return base().read(other, RowNumbers.take(origins, rows));
+  }
+
+  @Override
+  public Map<Integer, UnreadValue> longValues(int other, int[] rows, long bytes) {
+    return base().longValues(other, RowNumbers.take(origins, rows), bytes);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
@@ -11,6 +13,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
@@ -260,6 +263,24 @@ public final class StoredColumn extends LazyVector {
   @Override
   public Vector withGiantsDeferred() {
     return hasShapes() ? loadShapes(row -> table.deferred(segment, row)) : this;
+  }
+
+  /**
+   * Returns this column if none of its values is stored in more than so many bytes. Otherwise it
+   * returns a vector that can only be encoded, and reports the stand-ins that it has for those.
+   */
+  public Vector withLongValuesUnread(long bytes, Consumer<UnreadValue> found) {
+    Map<Integer, UnreadValue> unread =
+        column == Scan.ROW_ID || isLoaded() ? Map.of() : segment.longValues(column, rows, bytes);
+    if (unread.isEmpty()) {
+      return this;
+    }
+    int[] others = rows.clone();
+    unread.keySet().forEach(position -> others[position] = -1);
+    Object[] values = ((ObjectVector) at(others).flat()).values().clone();
+    unread.forEach((position, value) -> values[position] = value);
+    unread.values().forEach(found);
+    return new ObjectVector(values);
   }
 
   private boolean hasShapes() {

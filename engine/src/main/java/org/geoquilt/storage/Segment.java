@@ -3,8 +3,10 @@ package org.geoquilt.storage;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.KeyRanges;
@@ -97,6 +99,12 @@ public interface Segment {
    * giant whose home is not covered reads as NULL.
    */
   Vector read(int column, int[] rows);
+
+  /**
+   * Returns those values of the rows that are stored in more than so many bytes, by their positions
+   * among the rows. None of them is read, and a row that repeats gives the same object.
+   */
+  Map<Integer, UnreadValue> longValues(int column, int[] rows, long bytes);
 
   /**
    * False unless a spatial column other than the tiled one is likely to give {@link #plainPoints}.

@@ -1,11 +1,9 @@
 package org.geoquilt.metadata;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
-import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
 import java.lang.ref.SoftReference;
@@ -16,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,14 +1,13 @@
 package org.geoquilt.metadata;
 
-import java.util.Set;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Range;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import com.google.common.collect.Range;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

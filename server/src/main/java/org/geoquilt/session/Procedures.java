@@ -1,17 +1,15 @@
 package org.geoquilt.session;
 
-import java.util.Set;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.Schema;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.write.Load;
@@ -29,7 +27,6 @@ import org.geoquilt.session.dml.DmlStatements;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Transaction;
-import org.geoquilt.session.statement.AddedSystems;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.system.AuditView;

@@ -1,9 +1,5 @@
 package org.geoquilt.client;
 
-import org.geoquilt.client.backup.RestoreSelection;
-import org.geoquilt.client.backup.LoadVerdicts;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +8,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.geoquilt.client.backup.LoadVerdicts;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.RestoreSelection;
 import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -170,7 +170,11 @@ final class LaterLoads {
     boolean isBehind = here < saved && living > 0;
     boolean isInDoubt =
         isBehind
-            || producer.fates().subMap(Math.min(saved, living), false, living, true).values().stream()
+            || producer
+                .fates()
+                .subMap(Math.min(saved, living), false, living, true)
+                .values()
+                .stream()
                 .anyMatch(fate -> fate != Fate.STORED);
     Optional<Boolean> isLost = verdictOn(name, isInDoubt);
     long number;
@@ -205,7 +209,8 @@ final class LaterLoads {
     }
     freedProducers.add(name + ":" + (number + 1));
     if (number != saved) {
-      positions.put(name, new SavedLabel(name + ":" + number, "", producer.user(), "", "{}", false));
+      positions.put(
+          name, new SavedLabel(name + ":" + number, "", producer.user(), "", "{}", false));
     }
     if (number < here) {
       toSendAgain.add(name + ":" + (number + 1) + (here > number + 1 ? " to " + here : ""));
@@ -258,7 +263,8 @@ final class LaterLoads {
         statement.execute(
             some.stream()
                 .map(Quoting::literal)
-                .collect(Collectors.joining(", ", "CALL " + procedure + "(" + version + ", ", ")")));
+                .collect(
+                    Collectors.joining(", ", "CALL " + procedure + "(" + version + ", ", ")")));
       }
     }
   }

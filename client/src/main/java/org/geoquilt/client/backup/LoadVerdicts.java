@@ -1,11 +1,10 @@
 package org.geoquilt.client.backup;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Sets;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * What the operator says about the labelled loads that a cluster has and a backup lacks. Each name

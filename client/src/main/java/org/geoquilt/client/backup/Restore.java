@@ -92,9 +92,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     OwnerlessBackup.of(backup).setSearchPath(connection);
     List<Manifest.Definition> before = Manifest.Definition.readAll(connection);
     RestoredBindings bindings = new RestoredBindings(before, backup);
-    SavedSchemaRights ofSchemas =
-        SavedSchemaRights.choose(
-            manifest.definitions(), before, isFull);
+    SavedSchemaRights ofSchemas = SavedSchemaRights.choose(manifest.definitions(), before, isFull);
     boolean mergesSystems = mergesSystems(backup, manifest);
     Set<String> staging = stagingTables(manifest);
     Set<String> omitted = new HashSet<>(Sets.union(staging, bindings.unchangedFunctions()));

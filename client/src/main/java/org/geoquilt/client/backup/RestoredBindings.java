@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +104,8 @@ final class RestoredBindings {
    * Closes each of the restored relations that relies on a namesake or on a later overload, be it
    * through views and functions, and then the {@link ClosedReaders}. Returns a remark for each.
    */
-  List<String> closeMisbound(Connection connection, Manifest restored, boolean isSnapshot) throws SQLException {
+  List<String> closeMisbound(Connection connection, Manifest restored, boolean isSnapshot)
+      throws SQLException {
     Map<String, String> causes = misbound(connection);
     List<String> remarks = new ArrayList<>();
     for (Manifest.Definition each : Inventory.of(restored.definitions()).objects.values()) {

@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
@@ -26,7 +28,7 @@ final class ByteSink {
   private static final int PIECE_CHARACTERS = 1 << 16;
 
   /** A value that belongs before this position of the buffer. */
-  private record HugeValue(int position, Consumer<ByteBuffer> writer) {}
+  private record HugeValue(int position, Consumer<Consumer<byte[]>> pieces) {}
 
   private final List<HugeValue> hugeValues = new ArrayList<>(0);
   private long hugeBytes;
@@ -82,7 +84,7 @@ final class ByteSink {
       reserve(bytes.length).put(bytes);
     } else {
       hugeBytes += bytes.length;
-      hugeValues.add(new HugeValue(buffer.position(), message -> message.put(bytes)));
+      hugeValues.add(new HugeValue(buffer.position(), out -> out.accept(bytes)));
     }
   }
 
@@ -94,7 +96,13 @@ final class ByteSink {
     long before = hugeBytes;
     encodeInPieces(text, piece -> hugeBytes += piece.length);
     writeUnsigned(hugeBytes - before);
-    hugeValues.add(new HugeValue(buffer.position(), message -> encodeInPieces(text, message::put)));
+    hugeValues.add(new HugeValue(buffer.position(), out -> encodeInPieces(text, out)));
+  }
+
+  void writeUnread(UnreadValue value) {
+    writeUnsigned(value.length());
+    hugeBytes += value.length();
+    hugeValues.add(new HugeValue(buffer.position(), value.pieces()));
   }
 
   private static void encodeInPieces(String text, Consumer<byte[]> out) {
@@ -125,6 +133,18 @@ final class ByteSink {
     }
   }
 
+  /** Gives out what {@link #toBytes} would return, without joining it. */
+  void forEachPiece(Consumer<byte[]> out) {
+    checkLength(buffer.position() + hugeBytes);
+    int copied = 0;
+    for (HugeValue huge : hugeValues) {
+      out.accept(Arrays.copyOfRange(buffer.array(), copied, huge.position));
+      copied = huge.position;
+      huge.pieces.accept(out);
+    }
+    out.accept(Arrays.copyOfRange(buffer.array(), copied, buffer.position()));
+  }
+
   public byte[] toBytes() {
     checkLength(buffer.position() + hugeBytes);
     HeapGuard.require(hugeBytes);
@@ -133,7 +153,7 @@ final class ByteSink {
     for (HugeValue huge : hugeValues) {
       message.put(buffer.array(), copied, huge.position - copied);
       copied = huge.position;
-      huge.writer.accept(message);
+      huge.pieces.accept(message::put);
     }
     return message.put(buffer.array(), copied, buffer.position() - copied).array();
   }

@@ -8,6 +8,8 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.format.StoredValues;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Geometry;
 
@@ -82,6 +84,16 @@ final class ByteSource {
     byte[] bytes = new byte[length];
     buffer.get(bytes);
     return bytes;
+  }
+
+  /** Reads what an {@code UnreadValue} stood for. */
+  Object readStored(Type type) {
+    int length = readCount();
+    HeapGuard.require(length);
+    guard.took(OBJECT_BYTES + length);
+    int from = buffer.position();
+    buffer.position(from + length);
+    return StoredValues.decode(type, buffer.array(), from, from + length);
   }
 
   String readText() {

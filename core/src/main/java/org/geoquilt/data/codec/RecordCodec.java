@@ -1,5 +1,6 @@
 package org.geoquilt.data.codec;
 
+import java.util.function.Consumer;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
@@ -48,10 +49,19 @@ public final class RecordCodec<T> {
   }
 
   public byte[] encode(T value) {
+    return write(value).toBytes();
+  }
+
+  /** Gives out the same bytes in pieces, so that they are never all in the heap. */
+  public void encode(T value, Consumer<byte[]> pieces) {
+    write(value).forEachPiece(pieces);
+  }
+
+  private ByteSink write(T value) {
     ByteSink sink = new ByteSink();
     sink.reserve(Integer.BYTES).putInt(fingerprint);
     codec.write(value, sink);
-    return sink.toBytes();
+    return sink;
   }
 
   /** The value, or XX001 if the bytes are not one of this version. */

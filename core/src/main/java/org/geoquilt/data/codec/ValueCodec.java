@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.geometry.Box;
 import org.locationtech.jts.geom.Geometry;
 
@@ -21,6 +23,7 @@ public final class ValueCodec {
   private static final int GEOMETRY = 7;
   private static final int ARRAY = 8;
   private static final int BOX = 9;
+  private static final int STORED = 10;
 
   private ValueCodec() {}
 
@@ -48,6 +51,10 @@ public final class ValueCodec {
         sink.writeSigned(interval.days());
         sink.writeSigned(interval.micros());
       }
+      case UnreadValue unread -> {
+        tagged(STORED, sink).writeName(unread.type().name());
+        sink.writeUnread(unread);
+      }
       default -> throw new IllegalArgumentException(value.getClass() + " is not an SQL value");
     }
   }
@@ -73,6 +80,7 @@ public final class ValueCodec {
       case NUMERIC -> new BigDecimal(new BigInteger(source.readBytes()), (int) source.readSigned());
       case INTERVAL ->
           new Interval((int) source.readSigned(), (int) source.readSigned(), source.readSigned());
+      case STORED -> source.readStored(Type.valueOf(source.readName()));
       default -> throw new IllegalArgumentException("a value with tag " + tag);
     };
   }

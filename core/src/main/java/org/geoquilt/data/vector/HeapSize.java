@@ -66,6 +66,7 @@ public final class HeapSize {
       case null -> 0;
       case String text -> OBJECT_BYTES + text.length();
       case byte[] bytes -> OBJECT_BYTES + bytes.length;
+      case UnreadValue unread -> OBJECT_BYTES + unread.length();
       case BigDecimal number -> OBJECT_BYTES + extraBytes(number);
 
       case List<?> list -> OBJECT_BYTES + list.stream().mapToLong(HeapSize::ofValue).sum();

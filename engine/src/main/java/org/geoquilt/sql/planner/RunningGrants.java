@@ -1,22 +1,23 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.RelationKind;
-import org.geoquilt.catalog.Relation;
-import org.geoquilt.catalog.Namespace;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.toMap;
+
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
+import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.sql.planner.StatementRights.Need;
 

@@ -2,6 +2,7 @@ package org.geoquilt.storage.format;
 
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Type;
@@ -9,6 +10,7 @@ import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.storage.PackedColumn;
@@ -47,6 +49,11 @@ final class ColumnReader {
       case OBJECT ->
           objects.ids() == null ? readObjects(selection, isNull) : readIds(selection, isNull);
     };
+  }
+
+  /** See {@code Segment.longValues}. */
+  Map<Integer, UnreadValue> longValues(int[] rows, long bytes) {
+    return heldBytes() > bytes ? objects.longValues(type, rows, bytes) : Map.of();
   }
 
   /** Of all the rows' objects, unless a dictionary holds them. */

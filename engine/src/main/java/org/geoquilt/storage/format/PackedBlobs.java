@@ -2,10 +2,16 @@ package org.geoquilt.storage.format;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.storage.buffer.Page;
 
 /** Strings of bytes in a segment file. */
 final class PackedBlobs implements Blobs {
+  private static final int PIECE_BYTES = 1 << 20;
+
   private final Blocks blocks;
   private final BlobPacking packing;
   private final PackedNumbers starts;
@@ -169,6 +175,44 @@ final class PackedBlobs implements Blobs {
       }
       return blocks.bytes(packing.offset() + start, packing.offset() + end);
     }
+  }
+
+  /** See {@code Segment.longValues}. A dictionary holds only short values. */
+  Map<Integer, UnreadValue> longValues(Type type, int[] rows, long bytes) {
+    if (ids != null || bytes() <= bytes || bytesSpannedBy(rows) <= bytes) {
+      return Map.of();
+    }
+    Map<Integer, UnreadValue> byRow = new HashMap<>();
+    Map<Integer, UnreadValue> byPosition = new HashMap<>();
+    for (int i = 0; i < rows.length; i++) {
+      if (rows[i] >= 0 && length(rows[i]) > bytes) {
+        byPosition.put(i, byRow.computeIfAbsent(rows[i], row -> unread(type, row)));
+      }
+    }
+    return byPosition;
+  }
+
+  private long bytesSpannedBy(int[] rows) {
+    int least = Integer.MAX_VALUE;
+    int greatest = -1;
+    for (int row : rows) {
+      least = Math.min(least, row & Integer.MAX_VALUE);
+      greatest = Math.max(greatest, row);
+    }
+    return greatest < 0 ? 0 : starts.get(greatest + 1) - starts.get(least);
+  }
+
+  private UnreadValue unread(Type type, int row) {
+    long from = start(row);
+    long to = end(row, from);
+    return new UnreadValue(
+        type,
+        to - from,
+        out -> {
+          for (long at = from; at < to; at += PIECE_BYTES) {
+            out.accept(blocks.bytes(at, Math.min(to, at + PIECE_BYTES)));
+          }
+        });
   }
 
   /** The length of a row's bytes, which are not read. */

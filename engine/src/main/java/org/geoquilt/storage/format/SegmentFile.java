@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.Ewkb;
@@ -30,6 +31,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -355,6 +357,13 @@ public final class SegmentFile implements Segment {
             numbers[MIN_X].getDouble(row),
             numbers[MIN_Y].getDouble(row),
             (int) numbers[SRID].get(row));
+  }
+
+  @Override
+  public Map<Integer, UnreadValue> longValues(int column, int[] rows, long bytes) {
+    return column == schema().tiled()
+        ? blobs[SHAPE].longValues(Type.GEOMETRY, rows, bytes)
+        : columnAt(column).longValues(rows, bytes);
   }
 
   @Override

@@ -9,8 +9,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
@@ -249,6 +251,11 @@ final class Stratum implements Segment {
   @Override
   public Vector read(int column, int[] rows) {
     return file.read(column, rows);
+  }
+
+  @Override
+  public Map<Integer, UnreadValue> longValues(int column, int[] rows, long bytes) {
+    return file.longValues(column, rows, bytes);
   }
 
   @Override

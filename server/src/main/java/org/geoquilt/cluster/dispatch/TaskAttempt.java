@@ -186,13 +186,14 @@ final class TaskAttempt implements AutoCloseable {
   }
 
   private TaskReply.Outcome receive() {
+    BatchAssembler batches = new BatchAssembler();
     try {
       for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
         meter.add(reply.usage());
         meterTraffic();
         cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
         share.reach(reply.progress());
-        keep(reply.batches());
+        keep(batches.add(reply));
         if (reply.ending() != null) {
           return end(reply.ending());
         }

@@ -11,9 +11,19 @@ import org.geoquilt.geometry.KeyRanges;
  * @param batches each encoded, so that they can be buffered as they are
  * @param usage what the task and its delegations have used since its last message
  * @param progress how much of its rows the task has read, from 0 to 1
+ * @param isContinued whether its only batch is a piece, which the next batch of the call continues
  * @param ending in the last message; null in the others
  */
-public record TaskReply(List<byte[]> batches, ResourceUsage usage, double progress, Ending ending) {
+public record TaskReply(
+    List<byte[]> batches,
+    ResourceUsage usage,
+    double progress,
+    boolean isContinued,
+    Ending ending) {
+  public TaskReply(List<byte[]> batches, ResourceUsage usage, double progress, Ending ending) {
+    this(batches, usage, progress, false, ending);
+  }
+
   /**
    * How the attempt ended, and how its worker is faring.
    *

@@ -2,18 +2,23 @@ package org.geoquilt.cluster.worker;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.UnreadValue;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.runtime.FailStop;
+import org.geoquilt.scan.StoredColumn;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,12 @@ final class TaskRunner {
 
   /** The heap has no room for the pieces of a larger batch beside its rows and its bytes. */
   private static final long MAX_CUT_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+  /**
+   * A longer stored value is sent without being read into the heap. Release 0.3 stored such values,
+   * and so did this worker if it had more memory then.
+   */
+  private static final long MAX_READ_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   private final WorkerScope scope;
 
@@ -49,11 +60,31 @@ final class TaskRunner {
     try (BatchSource rows = scope.open(plan)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
-          add(batch, encode(batch));
+          add(batch);
         }
         scope.checkpoint();
       }
       return new TaskReply.Complete();
+    }
+  }
+
+  /** Sends a batch. Each huge value goes in a batch of its own, since a message has a limit. */
+  private void add(Batch batch) {
+    Set<UnreadValue> huge = new HashSet<>(0);
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    columns.replaceAll(
+        column ->
+            column instanceof StoredColumn stored
+                ? stored.withLongValuesUnread(MAX_READ_BYTES, huge::add)
+                : column);
+    if (huge.isEmpty()) {
+      add(batch, encode(batch));
+    } else if (huge.size() > 1 && batch.size() > 1) {
+      add(batch.take(RowNumbers.range(0, batch.size() / 2)));
+      add(batch.take(RowNumbers.range(batch.size() / 2, batch.size())));
+    } else {
+      RecordCodec.of(Batch.class).encode(new Batch(batch.size(), columns), scope::sendPiece);
+      scope.send(new byte[0]);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.dispatch.BatchAssembler;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.Task;
@@ -193,8 +194,9 @@ public final class TaskService {
   }
 
   private static void discardOutput(OutgoingCall<Task, TaskReply> call) {
+    BatchAssembler batches = new BatchAssembler();
     for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
-      reply.batches().forEach(RecordCodec.of(Batch.class)::decode);
+      batches.add(reply).forEach(RecordCodec.of(Batch.class)::decode);
       if (reply.ending() != null && !(reply.ending().outcome() instanceof TaskReply.Complete)) {
         // The message of a failure may quote a row, and this one is logged.
         throw new IllegalStateException(

@@ -202,6 +202,15 @@ final class WorkerScope extends QueryScope {
     }
   }
 
+  /** Sends a piece of a batch at once. The last piece goes to {@link #send}. */
+  void sendPiece(byte[] piece) {
+    if (!unsent.isEmpty()) {
+      flush();
+    }
+    handle.pace();
+    reply(List.of(piece), true);
+  }
+
   /** Takes the batches that have not been sent. */
   List<byte[]> drainUnsent() {
     List<byte[]> batches = List.copyOf(unsent);
@@ -211,9 +220,13 @@ final class WorkerScope extends QueryScope {
   }
 
   private void flush() {
+    reply(drainUnsent(), false);
+  }
+
+  private void reply(List<byte[]> batches, boolean isContinued) {
     ResourceUsage usage = unreportedUsage();
     double done = fractionDone();
-    TaskReply reply = new TaskReply(drainUnsent(), usage, done, null);
+    TaskReply reply = new TaskReply(batches, usage, done, isContinued, null);
     await(
         () -> {
           caller.accept(reply);

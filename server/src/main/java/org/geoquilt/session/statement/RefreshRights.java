@@ -24,7 +24,12 @@ import org.geoquilt.sql.planner.StatementRights;
 final class RefreshRights {
   /** The system tables that show an administrator more than others. */
   static final Set<String> PRIVILEGED =
-      Set.of("system.audit", "system.definitions", "system.load_fates", "system.queries", "pg_catalog.pg_stat_activity");
+      Set.of(
+          "system.audit",
+          "system.definitions",
+          "system.load_fates",
+          "system.queries",
+          "pg_catalog.pg_stat_activity");
 
   private static final Pattern IDENTIFYING =
       Pattern.compile(

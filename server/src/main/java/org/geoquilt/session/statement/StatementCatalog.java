@@ -1,6 +1,5 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.session.system.LoadFatesView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.system.AuditView;
 import org.geoquilt.session.system.HistoryViews;
+import org.geoquilt.session.system.LoadFatesView;
 import org.geoquilt.session.system.PgSettings;
 import org.geoquilt.session.system.PgStatActivity;
 import org.geoquilt.session.system.PlainLabelsView;

@@ -1,7 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.session.access.AccessControl;
-import org.geoquilt.catalog.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -23,6 +22,7 @@ import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRecords;
 import org.geoquilt.metadata.ProducerLabel;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
 
 /**
