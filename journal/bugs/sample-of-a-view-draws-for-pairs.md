@@ -10,4 +10,8 @@
 
 **Test.** `SmallDifferencesTest.testVolatileConditionOverAViewIsAskedOnceForEachRowOfItsSide` failed without the fix.
 
-**Left.** Beside a subquery in the same term, or within a correlated subquery, the term is still drawn for pairs.
+**A second cause.** A term with a subquery had already become a join above the view when `SamplePushdown` saw it. Now the side is found first, from the columns that the term reads,
+and the term is translated there, with its subqueries. `testVolatileConditionOverAViewIsAskedOnceBesideASubquery` failed without that.
+
+**Left.** Within a correlated subquery the term is still drawn for pairs, over a plain join too. It must be drawn anew for each outer row, so `FlattenedSubquery` lifts it above the subquery's joins.
+A right plan joins the outer row with the sampled side first, which `LateralDecorrelator.chain` can do only for an inner lateral join. Another way is a hash of two seeds, one drawn for the outer row and one for the side's.

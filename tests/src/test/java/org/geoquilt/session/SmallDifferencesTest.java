@@ -281,4 +281,20 @@ class SmallDifferencesTest {
                     + ") SELECT count(*) < 30 FROM p WHERE random() < share GROUP BY id"))
         .contains("t");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM pairs p WHERE random() < (SELECT c.share FROM plots c WHERE c.id = p.id) GROUP BY id",
+        "SELECT count(*) FROM pairs WHERE random() < share * (SELECT min(id) FROM plots) GROUP BY id",
+        "SELECT count(*) FROM pairs p WHERE (SELECT random() < p.share) GROUP BY id",
+        "SELECT count(*) FROM pairs WHERE random() < share OR id IN (SELECT -id FROM plots) GROUP BY id",
+        "SELECT count(*) FROM pairs WHERE random() < share AND id IN (SELECT id FROM plots) GROUP BY id",
+        "SELECT n FROM (SELECT (SELECT count(*) FROM pairs p WHERE id = 1 AND random() < (SELECT p.share)) n) t WHERE n > 0 UNION SELECT 30"
+      })
+  void testVolatileConditionOverAViewIsAskedOnceBesideASubquery(String sample) throws SQLException {
+    sql.run(
+        "CREATE TEMP VIEW pairs AS SELECT a.id, a.share FROM plots a JOIN plots b ON a.id % 2 = b.id % 2");
+    assertThat(sql.run(sample)).containsOnly("30").hasSizeLessThan(60);
+  }
 }

@@ -289,11 +289,15 @@ public record RelationTranslator(
                 : sampled,
             ordered);
     bindings.recheckMarks().ifPresent(marks -> marks.noteWhere(terms, input.plan()));
-    RowScope row = RowScope.over(input.plan(), captured);
-    new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(remaining, "WHERE");
-    boolean merged = captured.isEmpty() && samples.isMergedQuery(from);
+    Plan rows = samples.fromMergedQuery(from, input.plan(), remaining, this::filter);
     return OrderedPlan.project(
-        merged ? SamplePushdown.apply(row.plan()) : row.plan(), input.columns(), input.order());
+        filter(rows, PlanBuilder.columns(rows), remaining), input.columns(), input.order());
+  }
+
+  private Plan filter(Plan rows, List<Expr> columns, List<RexNode> terms) {
+    RowScope row = new RowScope(rows, columns, captured, List.of());
+    new SubqueryTranslator(new ExpressionTranslator(this, row)).filter(terms, "WHERE");
+    return row.plan();
   }
 
   private OrderedPlan table(TableScan scan, boolean ordered) {

@@ -2,6 +2,7 @@ package org.geoquilt.sql.translator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.plan.RelOptUtil;
@@ -15,6 +16,9 @@ import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.tree.CallMeaning;
 
 /**
@@ -24,7 +28,7 @@ import org.geoquilt.sql.tree.CallMeaning;
  */
 record VolatileTerms(Bindings bindings) {
   /** The calls that change the session have rules of their own. */
-  static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
+  private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
 
   /** Takes such terms out of a WHERE, and returns its FROM with them as filters within. */
   RelNode fromWhere(RelNode from, List<RexNode> terms) {
@@ -45,11 +49,38 @@ record VolatileTerms(Bindings bindings) {
     return from.copy(from.getTraitSet(), List.of(JoinTranslator.filter(from.getInput(0), below)));
   }
 
+  /** Filters a plan by terms of a WHERE, given the values of their columns. */
+  interface Where {
+    Plan filter(Plan rows, List<Expr> columns, List<RexNode> terms);
+  }
+
+  /** Takes such terms out of a WHERE over a merged query, and returns its plan with them within. */
+  Plan fromMergedQuery(RelNode from, Plan plan, List<RexNode> terms, Where where) {
+    Plan rows = plan;
+    for (RexNode term : List.copyOf(terms)) {
+      if (draws(term) && isMergedQuery(from)) {
+        ImmutableBitSet read = InputFinder.bits(term);
+        List<Expr> values = new ArrayList<>();
+        for (Expr column : PlanBuilder.columns(rows)) {
+          values.add(read.get(values.size()) ? column : new Expr.Constant(null, column.type()));
+        }
+        Optional<Plan> sampled =
+            new SamplePushdown((side, columns) -> where.filter(side, columns, List.of(term)))
+                .intoASide(rows, values);
+        if (sampled.isPresent()) {
+          rows = sampled.get();
+          terms.remove(term);
+        }
+      }
+    }
+    return rows;
+  }
+
   /**
    * Returns whether it is a view, or a WITH query of one use, which PostgreSQL merges into its
    * user. Only its plan shows its joins, so {@link SamplePushdown} takes the terms on from there.
    */
-  boolean isMergedQuery(RelNode node) {
+  private boolean isMergedQuery(RelNode node) {
     return switch (node) {
       case TableScan scan -> bindings.view(RelationTranslator.nameOf(scan)).isPresent();
       case LogicalFilter mark ->
