@@ -14,5 +14,16 @@
 
 **Left on purpose.** These were judged, and not attempted. [Offset curves](offset-curve-differs.md) were mended later. PostGIS 3.3 denies that a geography covers itself. To follow it, or to refuse, would lose right answers.
 Where an overlay's inputs give a place two heights, neither is more right. Of 790 small random overlays, two differed in a height, and both guessed it for a flat input.
-A refusal would stop the ordinary clipping of shapes with heights. `ExtremeShapesTest.testOverlayGuessesAMissingHeightAsPostgisDoes` is expected to fail.
+A refusal would stop the ordinary clipping of shapes with heights. 
 `ST_RemoveRepeatedPoints` shares its test with `ST_SnapToGrid`, whose rounding makes a -0 that must equal 0.
+
+**Settled for release 0.5,** by asking PostGIS 3.3.2 (GEOS 3.11) and 3.6.3 (GEOS 3.14) the same random questions. Each is now a stated limit in docs/functions.md.
+
+| | PostGIS | Geoquilt |
+|---|---|---|
+| the Z of an overlay | Both versions give `POLYGON((2 2,0 4,2 3,2 2))` and `POLYGON Z((1 1 50,4 4 10,3 1 33,1 1 50))` the common point at 36.67, but at 31 if the first ring begins elsewhere | 297 of 300 agree. Taking the height of the edge that a vertex lies on was tried: then only 916 of 1,000 agreed, since PostGIS mostly guesses too |
+| `ST_Covers(g, g)` on geography | Both versions say true of a clockwise ring, and false of the same ring reversed, for all six polygons tried. Of 300 lines they deny 17 | It is always true |
+| `ST_OffsetCurve` | The versions disagree on 169 of 300 lines | All 300 are those of 3.3 |
+| `ST_ConcaveHull` | The versions disagree on 15 of 1,100 sets, mostly of over 50 points | All 15 are those of 3.6. Nine others differ from both, of which eight have holes allowed or lie on a lattice, where edges tie |
+
+The cause of those nine was not looked for. The hull is JTS's, and GEOS's is a port of it.

@@ -7,7 +7,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.node.TestCluster;
@@ -78,7 +77,10 @@ class VectorTilesAgainstPostgisTest {
         "-7 130,-19 141,113 29,-7 130",
         "99 105,96 97,102 118,99 105",
         "39 51,35 116,145 76,39 51",
-        "8 1,8 8,-4 4,5 -1,8 1"
+        "8 1,8 8,-4 4,5 -1,8 1",
+        "1.5 4.1,2.4 8.4,2.6 0,1.5 4.1",
+        "1.6 3.5,7.5 0.8,0.6 3.4,4.6 8.3,1.6 3.5",
+        "2.8 6.4,3.3 0.7,9.5 1.3,3.2 6.8,2.8 6.4"
       })
   void testClippedCornersAndSliversHaveTheSameVertices(String ring) {
     testAnswerIsTheSame(
@@ -110,7 +112,6 @@ class VectorTilesAgainstPostgisTest {
   }
 
   @Test
-  @KnownBug(name = "mvt-geometry-differs", failsWith = "expected")
   void testPartUnderAUnitWideHasTheSameVertices() {
     testAnswerIsTheSame(
         "ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((7.8 5.7,11.7 0.8,7.2 8.7,2.9 11.1,7.8 5.7))', ST_MakeEnvelope(0, 0, 10, 10), 10, 0)))");

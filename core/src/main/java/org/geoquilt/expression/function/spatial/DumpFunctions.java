@@ -6,6 +6,7 @@ import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.expression.function.spatial.DimensionRule.KEEP_Z;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -19,7 +20,9 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
+import org.geoquilt.expression.function.spatial.algorithm.Thinning;
 import org.geoquilt.geometry.Box;
+import org.locationtech.jts.algorithm.Area;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
@@ -32,6 +35,9 @@ import org.locationtech.jts.geom.Puntal;
 public final class DumpFunctions {
   private static final int USUAL_VERTICES = 256;
   private static final int MAX_SUBDIVISIONS = 50;
+
+  /** PostGIS makes no half narrower than this. */
+  private static final double LEAST_MARGIN = 1e-12;
 
   /** A part, and its position at each level, from 1. */
   private record Dumped(List<Long> path, Geometry shape) {
@@ -135,7 +141,14 @@ public final class DumpFunctions {
       throw Arguments.invalid("cannot subdivide to fewer than 5 vertices per output");
     }
     List<Geometry> pieces = new ArrayList<>();
-    halve(row.shape(0), most, 0, pieces);
+    // PostGIS starts from the box that it stores with a shape, which is in single precision.
+    Box stored = Box.of(row.shape(0)).inSinglePrecision();
+    halve(
+        row.shape(0),
+        stored.magnitude() < Float.MAX_VALUE ? stored : Box.of(row.shape(0)),
+        most,
+        0,
+        pieces);
     return pieces.stream()
         .map(piece -> Geometries.withSrid(piece, row.shape(0).getSRID()))
         .toList();
@@ -143,41 +156,59 @@ public final class DumpFunctions {
 
   /**
    * Cuts across the longer side of the box, at the vertex nearest to its middle. As in PostGIS,
-   * only the parts of the highest dimension count.
+   * only the parts of the highest dimension count, a line also ends where it touches its box, and
+   * each half keeps only its corners.
    */
-  private static void halve(Geometry shape, long most, int depth, List<Geometry> pieces) {
+  private static void halve(Geometry shape, Box box, long most, int depth, List<Geometry> pieces) {
     if (shape instanceof GeometryCollection && !(shape instanceof Puntal)) {
       Geometries.parts(shape).stream()
           .filter(part -> part.getDimension() == shape.getDimension())
-          .forEach(part -> halve(part, most, depth, pieces));
-    } else if (shape.getNumPoints() > most && depth < MAX_SUBDIVISIONS) {
-      for (Box half : halves(shape)) {
+          .forEach(part -> halve(part, Box.of(part), most, depth, pieces));
+    } else if (shape.getNumPoints() > most
+        && depth < MAX_SUBDIVISIONS
+        && shape.getEnvelopeInternal().maxExtent() > 0) {
+      for (Box half : halves(shape, box)) {
         Geometry inside = KEEP_Z.apply(shape, Geometries.ofBox(half, 0), Overlays::intersection);
         Geometry solid = ShapeBuilders.extract(inside, shape.getDimension());
-        halve(ShapeBuilders.compact(solid), most, depth + 1, pieces);
+        Geometry corners = Thinning.thin(solid, true, (path, _) -> Thinning.corners(path));
+        halve(ShapeBuilders.compact(corners), Box.of(corners), most, depth + 1, pieces);
       }
     } else if (!shape.isEmpty()) {
       pieces.add(shape);
     }
   }
 
-  private static List<Box> halves(Geometry shape) {
-    Box box = Box.of(shape);
+  private static List<Box> halves(Geometry shape, Box tight) {
+    double across = tight.minX() == tight.maxX() ? LEAST_MARGIN : 0;
+    double up = tight.minY() == tight.maxY() ? LEAST_MARGIN : 0;
+    Box box =
+        new Box(tight.minX() - across, tight.minY() - up, tight.maxX() + across, tight.maxY() + up);
     boolean wide = box.maxX() - box.minX() > box.maxY() - box.minY();
     double low = wide ? box.minX() : box.minY();
     double high = wide ? box.maxX() : box.maxY();
     double middle = (low + high) / 2;
     double cut =
-        Stream.of(shape.getCoordinates())
+        Stream.of(pivots(shape))
             .map(at -> wide ? at.x : at.y)
-            .filter(at -> shape instanceof Polygon && at > low && at < high)
             .min(Comparator.comparingDouble(at -> Math.abs(at - middle)))
+            .filter(at -> at > low + LEAST_MARGIN && at < high - LEAST_MARGIN)
             .orElse(middle);
-    double margin = high - low;
-    Box all =
-        new Box(box.minX() - margin, box.minY() - margin, box.maxX() + margin, box.maxY() + margin);
     return List.of(
-        new Box(all.minX(), all.minY(), wide ? cut : all.maxX(), wide ? all.maxY() : cut),
-        new Box(wide ? cut : all.minX(), wide ? all.minY() : cut, all.maxX(), all.maxY()));
+        new Box(box.minX(), box.minY(), wide ? cut : box.maxX(), wide ? box.maxY() : cut),
+        new Box(wide ? cut : box.minX(), wide ? box.minY() : cut, box.maxX(), box.maxY()));
+  }
+
+  /** A polygon is cut at a vertex of its shell, or of its largest hole if holes have more. */
+  private static Coordinate[] pivots(Geometry shape) {
+    if (!(shape instanceof Polygon polygon)) {
+      return new Coordinate[0];
+    }
+    List<CoordinateSequence> rings = Geometries.rings(polygon);
+    return (polygon.getNumPoints() < 2 * rings.getFirst().size()
+            ? rings.getFirst()
+            : Collections.max(
+                rings.subList(1, rings.size()).reversed(),
+                Comparator.comparingDouble(Area::ofRing)))
+        .toCoordinateArray();
   }
 }

@@ -8,6 +8,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Geodesy;
+import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
@@ -148,5 +149,17 @@ public final class Thinning {
         shape,
         true,
         (path, _) -> withoutRepeats(path, shape instanceof Polygon ? RING_VERTICES : 2));
+  }
+
+  /** Returns the path without the vertices that lie on the way between their neighbours. */
+  public static List<Coordinate> corners(List<Coordinate> path) {
+    List<Coordinate> kept = new ArrayList<>(List.of(path.getFirst()));
+    for (int at = 1; at < path.size(); at++) {
+      if (at == path.size() - 1
+          || !PointLocation.isOnSegment(path.get(at), kept.getLast(), path.get(at + 1))) {
+        kept.add(path.get(at));
+      }
+    }
+    return kept;
   }
 }

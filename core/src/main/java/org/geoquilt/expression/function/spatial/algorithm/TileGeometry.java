@@ -74,20 +74,8 @@ public final class TileGeometry {
               vertex[0] = Math.rint(vertex[0]) + 0.0;
               vertex[1] = Math.rint(vertex[1]) + 0.0;
             });
-    return Stream.ofNullable(Thinning.thin(snapped, false, (path, _) -> corners(path)))
+    return Stream.ofNullable(Thinning.thin(snapped, false, (path, _) -> Thinning.corners(path)))
         .filter(thinned -> thinned instanceof Point || thinned.getLength() > 0);
-  }
-
-  /** Returns the path without the vertices that lie on the way between their neighbours. */
-  private static List<Coordinate> corners(List<Coordinate> path) {
-    List<Coordinate> kept = new ArrayList<>(List.of(path.getFirst()));
-    for (int at = 1; at < path.size(); at++) {
-      if (at == path.size() - 1
-          || !PointLocation.isOnSegment(path.get(at), kept.getLast(), path.get(at + 1))) {
-        kept.add(path.get(at));
-      }
-    }
-    return kept;
   }
 
   /** As in PostGIS, lines lose their Z and M if any is clipped. */
@@ -110,15 +98,14 @@ public final class TileGeometry {
                 .map(Dimensions.XY::force)
                 .map(polygon -> isInside(polygon, frame) ? polygon : clip(polygon, frame))
                 .filter(Objects::nonNull)
+                .map(part -> Thinning.thin(part, false, (ring, _) -> fromACorner(ring)))
+                .filter(Objects::nonNull)
                 .toList());
-    boolean isValid = area.isValid();
-    if (!isValid || !polygons.stream().allMatch(polygon -> isInside(polygon, frame))) {
+    area = HotPixels.snap(area);
+    if (!area.isValid()) {
       area =
           OverlayNG.overlay(
-              isValid ? area : evenOddInterior(area),
-              factory.createPolygon(),
-              OverlayNG.UNION,
-              WHOLE_UNITS);
+              evenOddInterior(area), factory.createPolygon(), OverlayNG.UNION, WHOLE_UNITS);
     }
     return Geodesy.simpleParts(area).stream()
         .filter(Polygon.class::isInstance)
@@ -163,10 +150,21 @@ public final class TileGeometry {
   private static Geometry oriented(Polygon polygon) {
     List<CoordinateSequence> rings = new ArrayList<>();
     for (CoordinateSequence ring : Geometries.rings(polygon)) {
-      List<Coordinate> path = Geometries.verticesAsGiven(ring);
+      List<Coordinate> path = fromACorner(Geometries.verticesAsGiven(ring));
       boolean isRight = (Area.ofRingSigned(ring) < 0) == rings.isEmpty();
       rings.add(Geometries.vertices(isRight ? path : path.reversed(), Dimensions.XY));
     }
     return Geometries.polygon(polygon.getFactory(), rings);
+  }
+
+  /** Returns a ring's corners. Its first vertex too may lie on the way between its neighbours. */
+  private static List<Coordinate> fromACorner(List<Coordinate> path) {
+    List<Coordinate> ring = Thinning.corners(path);
+    if (ring.size() <= 4
+        || !PointLocation.isOnSegment(ring.getFirst(), ring.get(ring.size() - 2), ring.get(1))) {
+      return ring;
+    }
+    return Stream.concat(ring.subList(1, ring.size() - 1).stream(), Stream.of(ring.get(1)))
+        .toList();
   }
 }
