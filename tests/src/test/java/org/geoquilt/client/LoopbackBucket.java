@@ -19,6 +19,13 @@ final class LoopbackBucket implements AutoCloseable {
 
   volatile boolean givesTokens = true;
   volatile boolean allowsListing = true;
+
+  /** If it is not null, this is the body of every page of a listing but the first. */
+  volatile String laterPages;
+
+  /** The policy allows only the keys and the listings that start with this. */
+  volatile String allowedPrefix = "";
+
   private final Map<String, byte[]> objects;
   private final HttpServer server;
 
@@ -38,7 +45,9 @@ final class LoopbackBucket implements AutoCloseable {
     String key = exchange.getRequestURI().getPath().replaceFirst("^/atlas/?", "");
     byte[] body = key.isEmpty() && allowsListing ? listing(exchange) : objects.get(key);
     try (exchange) {
-      if (body == null) {
+      if (!(key.isEmpty() ? prefixOf(exchange) : key).startsWith(allowedPrefix)) {
+        exchange.sendResponseHeaders(403, -1);
+      } else if (body == null) {
         exchange.sendResponseHeaders(allowsListing ? 404 : 403, -1);
       } else if (exchange.getRequestMethod().equals("HEAD")) {
         exchange.getResponseHeaders().set("Content-Length", Integer.toString(body.length));
@@ -50,11 +59,22 @@ final class LoopbackBucket implements AutoCloseable {
     }
   }
 
-  private byte[] listing(HttpExchange exchange) {
+  private static String parameter(HttpExchange exchange, String name, String absent) {
     Map<String, String> asked =
         Splitter.on('&').withKeyValueSeparator('=').split(exchange.getRequestURI().getRawQuery());
-    String prefix = URLDecoder.decode(asked.getOrDefault("prefix", ""), UTF_8);
-    int skipped = Integer.parseInt(asked.getOrDefault("continuation-token", "0"));
+    return URLDecoder.decode(asked.getOrDefault(name, absent), UTF_8);
+  }
+
+  private static String prefixOf(HttpExchange exchange) {
+    return parameter(exchange, "prefix", "");
+  }
+
+  private byte[] listing(HttpExchange exchange) {
+    String prefix = prefixOf(exchange);
+    int skipped = Integer.parseInt(parameter(exchange, "continuation-token", "0"));
+    if (skipped > 0 && laterPages != null) {
+      return laterPages.getBytes(UTF_8);
+    }
     List<String> rest =
         objects.keySet().stream().filter(key -> key.startsWith(prefix)).skip(skipped).toList();
     StringBuilder page = new StringBuilder("<ListBucketResult>");

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every kind of container gives the same files, the same companions and the same notes. */
 class PassedOverFilesTest {
@@ -184,6 +185,38 @@ class PassedOverFilesTest {
     assertThat(contents(Container.S3)).hasSize(5);
     bucket.givesTokens = false;
     assertThatThrownBy(() -> resolve(Container.S3)).hasMessageContaining("listing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<html><body>Please log in</body></html>",
+        "<Error><Code>InternalError</Code></Error>",
+        "<ListBucketResult></ListBucketResult>",
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>3.c",
+        "<ListBucketResult><IsTruncated>true</IsTruncated>"
+            + "<NextContinuationToken>2</NextContinuationToken></ListBucketResult>"
+      })
+  void testReplyThatIsNoNextPageIsRefused(String reply) {
+    add("1.csv", "2.csv", "3.csv");
+    bucket.laterPages = reply;
+    assertThatThrownBy(() -> resolve(Container.S3))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith(LoopbackBucket.ADDRESS);
+  }
+
+  @Test
+  void testPrefixUnderANarrowPolicyNeedsNoSlash() throws IOException {
+    add("days/1.csv", "days/2.csv", "days/3.csv", "secret.csv");
+    bucket.allowedPrefix = "days/";
+    assertThat(sources.resolve(LoopbackBucket.ADDRESS + "/days", null)).hasSize(3);
+    assertThatThrownBy(() -> sources.resolve(LoopbackBucket.ADDRESS + "/secret.csv", null))
+        .hasMessageContaining("403");
+
+    bucket.allowedPrefix = "secret.csv/";
+    assertThatThrownBy(() -> sources.resolve(LoopbackBucket.ADDRESS + "/secret.csv", null))
+        .hasMessageContaining("403");
   }
 
   @Test

@@ -13,9 +13,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -73,11 +75,20 @@ final class S3Download implements Closeable {
     String key = parts.size() == 1 ? "" : parts.getLast();
     String folder = key.isEmpty() || key.endsWith("/") ? key : key + "/";
     try {
-      // Some programs mark a folder with an empty object of its name.
-      Optional<S3Object> named =
-          key.equals(folder)
-              ? Optional.empty()
-              : head(bucket, key).filter(object -> object.size() > 0);
+      Optional<S3Object> named;
+      try {
+        // Some programs mark a folder with an empty object of its name.
+        named =
+            key.equals(folder)
+                ? Optional.empty()
+                : head(bucket, key).filter(object -> object.size() > 0);
+      } catch (S3Exception failure) {
+        // To a user who may list only the folder, S3 does not admit that no object has its name.
+        if (failure.statusCode() != HttpStatusCode.FORBIDDEN || !hasObjects(bucket, folder)) {
+          throw failure;
+        }
+        named = Optional.empty();
+      }
       if (named.isPresent()) {
         return download(bucket, withCompanions(bucket, named.get())).subList(0, 1);
       }
@@ -92,6 +103,13 @@ final class S3Download implements Closeable {
           anonymous ? "; it was asked without keys: set AWS_ACCESS_KEY_ID or AWS_PROFILE" : "";
       throw new IllegalArgumentException(address + ": " + e.getMessage() + hint, e);
     }
+  }
+
+  private boolean hasObjects(String bucket, String folder) {
+    return !client
+        .listObjectsV2(request -> request.bucket(bucket).prefix(folder).maxKeys(1))
+        .contents()
+        .isEmpty();
   }
 
   private Optional<S3Object> head(String bucket, String key) {
@@ -146,15 +164,21 @@ final class S3Download implements Closeable {
   /** With a delimiter, the objects of deeper folders are not listed. */
   private List<S3Object> list(String bucket, String prefix, String delimiter) {
     List<S3Object> objects = new ArrayList<>();
+    String address = SCHEME + bucket + "/" + prefix;
+    Set<String> tokens = new HashSet<>();
     for (var page :
         client.listObjectsV2Paginator(
             request -> request.bucket(bucket).prefix(prefix).delimiter(delimiter))) {
-      // The paginator would take a page without a token for the last.
+      // The paginator takes any reply without a token for the last page, even an empty one.
+      String token = page.nextContinuationToken();
       checkArgument(
-          !Boolean.TRUE.equals(page.isTruncated())
-              || !Strings.isNullOrEmpty(page.nextContinuationToken()),
+          page.isTruncated() != null,
+          "%s: the server's reply is no listing; try again, or check AWS_ENDPOINT_URL",
+          address);
+      checkArgument(
+          Strings.isNullOrEmpty(token) ? !page.isTruncated() : tokens.add(token),
           "%s: the server cut its listing short, and cannot continue it; copy the objects to a folder, and load that",
-          SCHEME + bucket + "/" + prefix);
+          address);
       page.contents().stream().filter(object -> !object.key().endsWith("/")).forEach(objects::add);
     }
     return objects;
