@@ -24,17 +24,21 @@ import org.locationtech.jts.geom.Geometry;
 /** A FeatureCollection. The first spatial column is the geometry, in longitude and latitude. */
 public final class GeoJsonOutput implements RowWriter {
   private final GeometryConversions functions;
+  private final ExportedShapes shapes;
   private final List<Column> columns;
   private final List<String> names;
   private final int spatial;
   private final JsonGenerator json;
 
-  public GeoJsonOutput(List<Column> columns, OutputStream out) throws IOException {
-    this(columns, AddedDefinitions.NONE, out);
-  }
-
   public GeoJsonOutput(List<Column> columns, AddedDefinitions added, OutputStream out)
       throws IOException {
+    this(columns, added, new ExportedShapes(), out);
+  }
+
+  public GeoJsonOutput(
+      List<Column> columns, AddedDefinitions added, ExportedShapes shapes, OutputStream out)
+      throws IOException {
+    this.shapes = shapes;
     functions = new GeometryConversions(added);
     this.columns = columns;
     spatial = Column.tiledAmong(columns);
@@ -108,6 +112,7 @@ public final class GeoJsonOutput implements RowWriter {
           "Write GeoParquet, shorten the edges with ST_Segmentize, or cast to geometry for the vertices alone.",
           null);
     }
+    shapes.add(column.name(), shape);
     return functions.asGeoJson(shape);
   }
 

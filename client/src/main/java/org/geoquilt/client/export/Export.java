@@ -24,6 +24,7 @@ import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.crs.AddedDefinitions;
+import org.geoquilt.export.ExportedShapes;
 
 /** One query, and the form of its result. It runs in a transaction that cannot write. */
 public record Export(String sql, ExportFormat format) {
@@ -62,17 +63,19 @@ public record Export(String sql, ExportFormat format) {
       LongAdder rows = new LongAdder();
       try (Closer outputs = Closer.create()) {
         ConcurrentMap<Integer, DecimalRange> ranges = new ConcurrentHashMap<>();
+        ExportedShapes shapes = new ExportedShapes();
         List<ExportPart> parts = new ArrayList<>();
         for (AtomicFile file : files) {
           OutputStream out = outputs.register(open(file));
           Path directory = name.toAbsolutePath().getParent();
-          parts.add(outputs.register(new ExportPart(format, out, directory, ranges)));
+          parts.add(outputs.register(new ExportPart(format, out, directory, ranges, shapes)));
         }
         AddedDefinitions systems = systemsFor(readers.first());
         readers.inShards(
             sql,
             files.size(),
             (number, reader) -> rows.add(fetch(reader, systems, parts.get(number), progress)));
+        ParallelClients.run(parts.size(), number -> parts.get(number).writeSpooled());
         ParallelClients.run(
             parts.size(),
             number -> {
@@ -116,7 +119,8 @@ public record Export(String sql, ExportFormat format) {
   }
 
   private ExportPart wholeOutput(OutputStream out, Path spoolDirectory) {
-    return new ExportPart(format, out, spoolDirectory, new ConcurrentHashMap<>());
+    return new ExportPart(
+        format, out, spoolDirectory, new ConcurrentHashMap<>(), new ExportedShapes());
   }
 
   private static void markNullRows(ExportPart finished, AtomicFile file) throws IOException {
@@ -137,6 +141,7 @@ public record Export(String sql, ExportFormat format) {
     }
     progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
     long rows = fetch(connection, systemsFor(connection), part, progress);
+    part.writeSpooled();
     part.finish();
     return rows;
   }

@@ -14,6 +14,7 @@ import java.util.Set;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.export.CsvOutput;
+import org.geoquilt.export.ExportedShapes;
 import org.geoquilt.export.GeoJsonOutput;
 import org.geoquilt.export.RowWriter;
 
@@ -46,6 +47,7 @@ public enum ExportFormat {
       List<Column> columns,
       Map<Integer, DecimalRange> ranges,
       AddedDefinitions added,
+      ExportedShapes shapes,
       OutputStream out)
       throws IOException {
     if (this == GEOJSON || this == GEOPARQUET) {
@@ -60,8 +62,8 @@ public enum ExportFormat {
     return switch (this) {
       case TABLE -> new TableOutput(columns, out);
       case CSV -> new CsvOutput(columns, out);
-      case GEOJSON -> new GeoJsonOutput(columns, added, out);
-      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges, added), out);
+      case GEOJSON -> new GeoJsonOutput(columns, added, shapes, out);
+      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges, added, shapes), out);
     };
   }
 }

@@ -20,6 +20,7 @@ import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.format.StoredValues;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.export.ExportedShapes;
 import org.geoquilt.export.RowWriter;
 import org.postgresql.jdbc.PgResultSet;
 
@@ -32,6 +33,7 @@ final class ExportPart implements Closeable {
   private final OutputStream out;
   private final Path spoolDirectory;
   private final ConcurrentMap<Integer, DecimalRange> ranges;
+  private final ExportedShapes shapes;
   private final List<Column> columns = new ArrayList<>();
 
   /** The numeric columns whose values decide their scale. */
@@ -39,14 +41,20 @@ final class ExportPart implements Closeable {
 
   private AddedDefinitions added = AddedDefinitions.NONE;
   private ResultSpool spool;
+  private RowWriter writer;
   private boolean hasBlankRow;
 
-  /** All parts of one export share the ranges, by column, so that their files have one schema. */
+  /**
+   * All parts of one export share the ranges, by column, and the shapes, so that their files have
+   * one schema.
+   */
   ExportPart(
       ExportFormat format,
       OutputStream out,
       Path spoolDirectory,
-      ConcurrentMap<Integer, DecimalRange> ranges) {
+      ConcurrentMap<Integer, DecimalRange> ranges,
+      ExportedShapes shapes) {
+    this.shapes = shapes;
     this.format = format;
     this.out = out;
     this.spoolDirectory = spoolDirectory;
@@ -59,7 +67,7 @@ final class ExportPart implements Closeable {
     added = definitions;
     describe(result);
 
-    RowWriter writer = measured.isEmpty() ? open() : null;
+    writer = measured.isEmpty() ? open() : null;
     spool = measured.isEmpty() ? null : new ResultSpool(spoolDirectory);
     long rows = 0;
     for (; result.next(); rows++) {
@@ -77,19 +85,22 @@ final class ExportPart implements Closeable {
       }
       progress.row();
     }
-    if (writer != null) {
-      writer.finish();
-    }
     return rows;
   }
 
-  /** Completes the output. Every part must have fetched its rows. */
-  void finish() throws IOException {
+  /** Writes the rows that have waited. Every part must have fetched its rows. */
+  void writeSpooled() throws IOException {
     if (spool != null) {
-      RowWriter writer = open();
+      writer = open();
       spool.replay(columns.size(), texts -> writer.row(values(texts)));
-      writer.finish();
     }
+  }
+
+  /**
+   * Completes the output, whose end describes the shapes. Every part must have written its rows.
+   */
+  void finish() throws IOException {
+    writer.finish();
     out.flush();
   }
 
@@ -99,7 +110,7 @@ final class ExportPart implements Closeable {
   }
 
   private RowWriter open() throws IOException {
-    return format.open(columns, Map.copyOf(ranges), added, out);
+    return format.open(columns, Map.copyOf(ranges), added, shapes, out);
   }
 
   private void measure(List<String> texts) {

@@ -1,14 +1,15 @@
 package org.geoquilt.client.export;
 
-import com.google.common.io.CountingOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.DelegatingWriteSupport;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.geoquilt.export.RowWriter;
@@ -17,11 +18,26 @@ import org.geoquilt.export.RowWriter;
 final class ParquetOutput implements RowWriter {
   private static final long ROW_GROUP_BYTES = 64 << 20;
 
+  private final ParquetRows rows;
+  private final OutputStream out;
   private final ParquetWriter<List<Object>> writer;
 
+  /** Once the rows are written, this holds back the end of the file. Until then it is null. */
+  private ByteArrayOutputStream end;
+
   ParquetOutput(ParquetRows rows, OutputStream out) throws IOException {
+    this.rows = rows;
+    this.out = out;
+    WriteSupport<List<Object>> holdingBackTheEnd =
+        new DelegatingWriteSupport<>(rows) {
+          @Override
+          public FinalizedWriteContext finalizeWrite() {
+            end = new ByteArrayOutputStream();
+            return super.finalizeWrite();
+          }
+        };
     writer =
-        new Builder(new Stream(out), rows)
+        new Builder(new Stream(() -> end == null ? out : end), holdingBackTheEnd)
             .withCompressionCodec(CompressionCodecName.SNAPPY)
             .withRowGroupSize(ROW_GROUP_BYTES)
             .build();
@@ -35,12 +51,13 @@ final class ParquetOutput implements RowWriter {
   @Override
   public void finish() throws IOException {
     writer.close();
+    ParquetFooter.writeWithTypes(end.toByteArray(), rows.lateTypes(), out);
   }
 
   private static final class Builder extends ParquetWriter.Builder<List<Object>, Builder> {
-    private final ParquetRows rows;
+    private final WriteSupport<List<Object>> rows;
 
-    Builder(OutputFile file, ParquetRows rows) {
+    Builder(OutputFile file, WriteSupport<List<Object>> rows) {
       super(file);
       this.rows = rows;
     }
@@ -58,19 +75,27 @@ final class ParquetOutput implements RowWriter {
   }
 
   /** A stream as the library wants it. */
-  private record Stream(OutputStream out) implements OutputFile {
+  private record Stream(Supplier<OutputStream> target) implements OutputFile {
     @Override
     public PositionOutputStream create(long blockSize) {
-      CountingOutputStream counted = new CountingOutputStream(out);
-      return new DelegatingPositionOutputStream(counted) {
+      return new PositionOutputStream() {
+        private long position;
+
         @Override
         public long getPos() {
-          return counted.getCount();
+          return position;
         }
 
         @Override
-        public void close() throws IOException {
-          flush();
+        public void write(int value) throws IOException {
+          target.get().write(value);
+          position++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          target.get().write(bytes, offset, length);
+          position += length;
         }
       };
     }

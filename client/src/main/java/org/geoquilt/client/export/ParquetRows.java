@@ -6,11 +6,13 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.format.GeographyType;
+import org.apache.parquet.format.GeometryType;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.RecordConsumer;
@@ -24,6 +26,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.export.ExportedShapes;
 import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
 
@@ -31,6 +34,9 @@ import org.locationtech.jts.geom.Geometry;
  * Rows as GeoParquet 1.0. Shapes are written in longitude and latitude, the one system that needs
  * no description in PROJJSON. A type that Parquet lacks is written as text, and so is a numeric
  * that is too wide for a DECIMAL.
+ *
+ * <p>Version 1.0 is the one that most programs read, but it excludes M. An export that turns out to
+ * have one is written as version 2.0, whose spatial columns have Parquet's own types.
  */
 final class ParquetRows extends WriteSupport<List<Object>> {
   /** Any number of 38 digits fits. */
@@ -39,10 +45,15 @@ final class ParquetRows extends WriteSupport<List<Object>> {
   private final GeometryConversions functions;
   private final List<Column> columns;
   private final Map<Integer, DecimalRange> ranges;
-  private final Set<String> withoutSystem = new HashSet<>();
+  private final ExportedShapes shapes;
   private RecordConsumer out;
 
-  ParquetRows(List<Column> columns, Map<Integer, DecimalRange> ranges, AddedDefinitions added) {
+  ParquetRows(
+      List<Column> columns,
+      Map<Integer, DecimalRange> ranges,
+      AddedDefinitions added,
+      ExportedShapes shapes) {
+    this.shapes = shapes;
     functions = new GeometryConversions(added);
     this.ranges = ranges;
     this.columns = columns;
@@ -133,9 +144,7 @@ final class ParquetRows extends WriteSupport<List<Object>> {
   }
 
   private Binary shape(Column column, Geometry shape) {
-    if (shape.getSRID() == 0) {
-      withoutSystem.add(column.name());
-    }
+    shapes.add(column.name(), shape);
     return Binary.fromConstantByteArray(
         Ewkb.writeIso(functions.transform(shape, Geometries.WGS_84), ByteOrder.LITTLE_ENDIAN));
   }
@@ -147,7 +156,8 @@ final class ParquetRows extends WriteSupport<List<Object>> {
       return new FinalizedWriteContext(Map.of());
     }
     ObjectNode geo = JsonNodeFactory.instance.objectNode();
-    geo.put("version", "1.0.0").put("primary_column", columns.get(primary).name());
+    geo.put("version", shapes.hasMeasures() ? "2.0.0" : "1.0.0")
+        .put("primary_column", columns.get(primary).name());
     ObjectNode described = geo.putObject("columns");
     for (Column column : columns) {
       if (column.type().isSpatial()) {
@@ -160,8 +170,22 @@ final class ParquetRows extends WriteSupport<List<Object>> {
   private void describe(Column column, ObjectNode description) {
     description.put("encoding", "WKB").putArray("geometry_types");
     description.put("edges", column.type() == Type.GEOGRAPHY ? "spherical" : "planar");
-    if (withoutSystem.contains(column.name())) {
+    if (shapes.lacksSystem(column.name())) {
       description.putNull("crs");
     }
+  }
+
+  /** Returns, by name, the types that columns must get because of the rows that were written. */
+  Map<String, LogicalType> lateTypes() {
+    return columns.stream()
+        .filter(column -> shapes.hasMeasures() && column.type().isSpatial())
+        .collect(Collectors.toMap(Column::name, this::spatialType));
+  }
+
+  private LogicalType spatialType(Column column) {
+    return column.type() == Type.GEOGRAPHY
+        ? LogicalType.GEOGRAPHY(new GeographyType())
+        : LogicalType.GEOMETRY(
+            new GeometryType().setCrs(shapes.lacksSystem(column.name()) ? "srid:0" : null));
   }
 }
