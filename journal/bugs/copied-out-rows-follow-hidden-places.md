@@ -16,4 +16,4 @@ For 1.5 million points on three workers and three cores of a busy machine, three
 In one run of `bench isolation abuse` at scale 0.0001 on heaps of 1 GiB, 100 such copies of a large join at once got no row within 10 s, and 17 of them failed with 53200. As shards, which stream, all had a row within 7 s. Another user's short join took 0.04 s beside the first and 0.03 s beside the second.
 
 **Left.** A plain `SELECT` still gives rows by place, since sorting every result would end streaming. So do the shards of `query --files`, which are ranges of the map.
-`HiddenOrderTest.testShardsAreSentAsTheyWereLoaded` is expected to fail as `shards-follow-hidden-places`. A sort puts all rows into the first shard, and dividing by row ids would make every shard compute the whole join.
+`HiddenOrderTest.testShardsAreSentAsTheyWereLoaded` is expected to fail as `shards-follow-hidden-places`. [No small fix is sound](../order-of-shards.md).

@@ -84,6 +84,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     if (!new SubmittedSql(commands).isDownloadable()) {
       throw SqlException.unsupported("downloading anything but a single query and its settings");
     }
+    // The file may be loaded again, and its order must not tell places that are hidden there.
+    execute(Command.parse("SET geoquilt.keep_row_order = on").getFirst());
     commands.subList(0, commands.size() - 1).forEach(this::execute);
     // A view or a function may move a sequence too.
     execute(Command.parse("SET transaction_read_only = on").getFirst());

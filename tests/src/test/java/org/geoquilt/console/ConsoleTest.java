@@ -529,6 +529,18 @@ class ConsoleTest {
   }
 
   @Test
+  void testDownloadDoesNotFollowPlaces() {
+    run(
+        "CREATE TABLE scattered AS SELECT id, ST_Point(id * 3 % 5 * 9, 10, 4326) AS geom FROM generate_series(1, 5) id");
+    try {
+      assertThat(text("download?format=csv&" + id(), "SELECT id FROM scattered").lines())
+          .containsExactly("id", "1", "2", "3", "4", "5");
+    } finally {
+      run("DROP TABLE scattered");
+    }
+  }
+
+  @Test
   void testDownloadOverrulesAStaleDatum() {
     assertThat(
             text(
