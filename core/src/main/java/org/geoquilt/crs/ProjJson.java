@@ -14,10 +14,7 @@ public final class ProjJson {
 
   static OptionalInt identify(String text) {
     try {
-      String code = codeOf(new ObjectMapper().readTree(text)).replace("OGC:CRS84", "EPSG:4326");
-      return code.matches("(EPSG|ESRI):\\d{1,6}")
-          ? OptionalInt.of(Integer.parseInt(code.substring(code.indexOf(':') + 1)))
-          : OptionalInt.empty();
+      return SystemCodes.sridOf(codeOf(new ObjectMapper().readTree(text)));
     } catch (JsonProcessingException _) {
       return OptionalInt.empty();
     }

@@ -4,8 +4,11 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.NullSpellings;
@@ -31,6 +34,8 @@ public record SystemColumn(String name, int position, boolean isCertain) {
   private static final Pattern DEFINITION = Pattern.compile("[A-Z]\\[\"|\\bproj=|^\\+init=|CRS\"");
 
   private static final String FOOTPRINT = "footprintSRS";
+  private static final Pattern FOOTPRINT_SHAPE =
+      Pattern.compile("(?i)(.*[\\W_])?footprint[\\W_]?(wk[tb]|geom(etry)?|shape)?\\s*");
 
   /** Darwin Core asks for one of these where the datum is not known. */
   private static final Pattern UNKNOWN = Pattern.compile("(?i)unknown|not recorded.*|0");
@@ -45,8 +50,21 @@ public record SystemColumn(String name, int position, boolean isCertain) {
         .toList();
   }
 
-  /** The same for a column of shapes. Darwin Core's footprint has a system of its own. */
-  public static List<SystemColumn> ofShapesAmong(List<String> names) {
+  /**
+   * Tells by its position whether a column of shapes is Darwin Core's footprint. If none has such a
+   * name, the footprint may have been renamed, and so any counts.
+   */
+  public static IntPredicate footprintsAmong(List<String> names) {
+    Set<Integer> named =
+        IntStream.range(0, names.size())
+            .filter(at -> FOOTPRINT_SHAPE.matcher(names.get(at)).matches())
+            .boxed()
+            .collect(Collectors.toSet());
+    return at -> named.isEmpty() || named.contains(at);
+  }
+
+  /** Returns the columns that name a footprint's system. Its own, if it has one, is the first. */
+  public static List<SystemColumn> ofFootprintsAmong(List<String> names) {
     int own = Iterables.indexOf(names, FOOTPRINT::equalsIgnoreCase);
     return own < 0
         ? among(names)
@@ -87,6 +105,10 @@ public record SystemColumn(String name, int position, boolean isCertain) {
     Matcher code = CODE.matcher(text);
     if (code.matches() || code.usePattern(CODE_IN_TEXT).find(0)) {
       return OptionalInt.of(Integer.parseInt(code.group(1)));
+    }
+    OptionalInt ofOgc = SystemCodes.sridOfOgcCode(text);
+    if (ofOgc.isPresent()) {
+      return ofOgc;
     }
     return isCertain || (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1)))
         ? CrsIdentifier.ofDatum(text)

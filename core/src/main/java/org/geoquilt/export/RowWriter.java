@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
@@ -23,11 +22,9 @@ public interface RowWriter {
         : TextFormat.print(type, value);
   }
 
-  /** The same for a file, whose readers take a shape without an SRID for longitude and latitude. */
+  /** The same, with the SRID before every shape that has one. */
   static String textWithSystem(Type type, Object value) {
-    return value instanceof Geometry shape
-            && shape.getSRID() != 0
-            && shape.getSRID() != Geometries.WGS_84
+    return value instanceof Geometry shape && shape.getSRID() != 0
         ? "SRID=" + shape.getSRID() + ";" + text(type, value)
         : text(type, value);
   }

@@ -12,7 +12,6 @@ import java.sql.DriverManager;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.read.InputOptions;
@@ -610,7 +609,6 @@ class DeclaredPlacesTest extends FileCases {
   }
 
   @Test
-  @KnownBug(name = "second-shape-of-csv-loses-wgs-84", failsWith = "4326")
   void testFurtherShapeOfOwnCsvKeepsItsSystem() throws Exception {
     Path file =
         workspace.export(

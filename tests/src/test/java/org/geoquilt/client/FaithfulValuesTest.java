@@ -422,6 +422,22 @@ class FaithfulValuesTest extends FileCases {
   }
 
   @Test
+  void testOwnIdOfAFeatureHasOneColumnInAllFiles() throws Exception {
+    String feature =
+        "{\"type\": \"Feature\", \"id\": %s, \"geometry\": null, \"properties\": {%s}}";
+    Path[] files = {
+      file("a", feature.formatted(1, "\"id\": 1")),
+      file("b", feature.formatted(2, "")),
+      file("c", feature.formatted(3, "\"id\": 7")),
+      file("d", feature.formatted(4, "\"id\": 8, \"feature_id\": 9"))
+    };
+    assertThat(loaded(null, NO_HINTS, "feature_id, id", files[0], files[1], files[2]))
+        .containsExactly("1|1", "2|", "3|7");
+    assertThat(loaded(null, NO_HINTS, "feature_id_2, id, feature_id", files))
+        .containsExactly("1|1|", "2||", "3|7|", "4|8|9");
+  }
+
+  @Test
   void testRoundingKeepsTheOnlyIdOfAFeature() throws Exception {
     String features =
         """

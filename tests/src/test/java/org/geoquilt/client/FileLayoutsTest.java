@@ -239,9 +239,9 @@ class FileLayoutsTest extends FileCases {
         {"type": "Feature", "id": "way/1", "properties": {"id": 7}, "geometry": null}
         {"type": "Feature", "id": 8, "properties": {"id": 8}, "geometry": null}""";
     assertThat(loaded(null, features, "id, coalesce(feature_id, 'none')"))
-        .containsExactly("7|way/1", "8|none");
+        .containsExactly("7|way/1", "8|8");
     assertThat(loaded("id int, geom geometry", features, "id, feature_id"))
-        .containsExactly("7|way/1", "8|");
+        .containsExactly("7|way/1", "8|8");
     assertThat(loaded("id int, geom geometry", ROUNDING, "id", file(features)))
         .containsExactly("7", "8");
   }

@@ -56,12 +56,7 @@ public final class DateStyles {
             .orElse(null);
     return order == null
         ? files
-        : files.stream()
-            .map(
-                file ->
-                    new InputFile(
-                        file.source(), file.hints().with(file.hints().values().orInOrder(order))))
-            .toList();
+        : files.stream().map(file -> file.with(file.hints().values().orInOrder(order))).toList();
   }
 
   private static DateOrder orderIn(String style) {

@@ -260,7 +260,7 @@ public record FileLoad(
 
   /** The files, whose dates are in the order of the role's DateStyle unless an option gives one. */
   private List<InputFile> filesFor(Connection connection) throws SQLException {
-    return DateStyles.applyRole(files, connection);
+    return DateStyles.applyRole(InputFile.together(files), connection);
   }
 
   private static List<String> described(List<Column> columns) {

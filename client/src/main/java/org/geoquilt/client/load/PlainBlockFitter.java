@@ -111,7 +111,14 @@ final class PlainBlockFitter {
       Optional<PlainPointReader> points =
           PlainPointReader.ofHexField(value, first)
               .filter(_ -> keepsItsSystem(first.values().get(value), fitted));
-      return line -> points.isPresent() && points.get().read(line);
+      boolean mustBeOnGlobe =
+          points.isPresent()
+              && !column.modifiers().isEmpty()
+              && CrsTables.isInDegrees(ShapeColumns.parse(fitted, 0).getSRID());
+      return line ->
+          points.isPresent()
+              && points.get().read(line)
+              && (!mustBeOnGlobe || points.get().isOnGlobe());
     } else if (column.modifiers().isEmpty()) {
       return line -> values.isPlain(column.type(), line, value);
     }

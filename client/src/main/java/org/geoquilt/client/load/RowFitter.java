@@ -36,6 +36,7 @@ final class RowFitter {
   /** What a cut may leave of a number or a time. Of other types, it may leave any bad value. */
   private static final Pattern START_OF_A_NUMERAL = Pattern.compile("(?s)[-+.]+|.*[\\d\0].*");
 
+  private final InputFile file;
   private final List<Column> columns;
   private final Set<String> defaulted;
   private final Supplier<List<String>> namesInFile;
@@ -63,6 +64,7 @@ final class RowFitter {
   private int[] shaped;
 
   RowFitter(FileLoad load, InputFile file, TargetColumns target, ColumnNaming naming) {
+    this.file = file;
     columns = target.all();
     defaulted = target.defaulted();
     namesInFile = Suppliers.memoize(() -> naming.nextFile().of(file.wholeHeading().fields()));
@@ -205,16 +207,19 @@ final class RowFitter {
         return shapeText(at, ShapeColumns.parse(text, srid), field.type());
       }
       if (text != null && column.type().isSpatial()) {
+        String field = heading.field(sources[at]).name();
         Optional<Geometry> placed =
             shapes.placeFurther(
                 ShapeColumns.parse(encodable(text), 0),
-                row.system(),
+                () -> row.system().applyAsInt(field),
                 hints.srid() != null,
+                () -> file.isProjected(field),
                 column.type(),
                 modifiers.get(at));
         if (placed.isPresent()) {
           return shapeText(at, placed.get(), Type.UNKNOWN);
         }
+        text = ShapeColumns.withoutByteaPrefix(text);
       }
       if (text != null && column.type().element() != null) {
         text = arrayText(at, text, row);

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.geoquilt.client.read.FurtherShapeSurvey;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
@@ -98,29 +100,40 @@ final class ShapeFitter {
    *
    * @param ofRow the system of the row's shapes that name none
    * @param isDeclared whether the user or the file has named a system for all the rows
+   * @param isProjected whether a sample shows that the shapes of this field are not in degrees
    */
   Optional<Geometry> placeFurther(
-      Geometry shape, IntSupplier ofRow, boolean isDeclared, Type column, TypeModifiers modifiers) {
+      Geometry shape,
+      IntSupplier ofRow,
+      boolean isDeclared,
+      BooleanSupplier isProjected,
+      Type column,
+      TypeModifiers modifiers) {
     int demanded = modifiers instanceof TypeModifiers.Shape given ? given.srid() : 0;
-    if (shape.getSRID() != 0 || shape.isEmpty()) {
+    if (shape.getSRID() != 0) {
       return Optional.of(shape)
-          .filter(_ -> demanded != 0 && !List.of(0, demanded).contains(shape.getSRID()));
+          .filter(_ -> demanded != 0 || (column == Type.GEOGRAPHY && shape.getSRID() == srid));
     }
-    if (demanded == 0 && column == Type.GEOMETRY) {
+    if (shape.isEmpty() || (demanded == 0 && column == Type.GEOMETRY)) {
       return Optional.empty();
     }
     int system = ofRow.getAsInt();
     boolean needsDegrees = column == Type.GEOGRAPHY || CrsTables.isInDegrees(demanded);
-    boolean mayBeDegrees = LON_LAT.covers(shape.getEnvelopeInternal());
-    if (CrsTables.isInDegrees(system) && !needsDegrees && !isDeclared) {
-      if (mayBeDegrees) {
+    if (CrsTables.isInDegrees(system)
+        && !needsDegrees
+        && (!isDeclared || isProjected.getAsBoolean())) {
+      if (FurtherShapeSurvey.mayBeDegrees(shape)) {
         throw bad(
-            "its coordinates may be degrees, or be in the column's system; give --from-srid %d, or write SRID=%d; before it"
-                .formatted(system, demanded));
+            "its coordinates may be degrees, or be in the column's system; %s, or write SRID=%d; before it"
+                .formatted(
+                    (isDeclared ? "write SRID=%d;" : "give --from-srid %d").formatted(system),
+                    demanded));
       }
       return Optional.empty();
     }
-    if (CrsTables.isProjected(system) && needsDegrees && mayBeDegrees) {
+    if (CrsTables.isProjected(system)
+        && needsDegrees
+        && LON_LAT.covers(shape.getEnvelopeInternal())) {
       throw bad(
           "its coordinates may be degrees, or be in the file's system %d; write SRID=4326; or SRID=%d; before it"
               .formatted(system, system));

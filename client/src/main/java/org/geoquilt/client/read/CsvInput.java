@@ -280,7 +280,7 @@ final class CsvInput {
                   : "it has %d fields, and the header has %d"
                       .formatted(record.getFieldCount(), names.size()));
         };
-    return new InputRow(place, List.of(), failure, () -> 0, original);
+    return new InputRow(place, List.of(), failure, _ -> 0, original);
   }
 
   private static String value(String field, List<String> nulls) {

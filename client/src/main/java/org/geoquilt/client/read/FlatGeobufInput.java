@@ -68,7 +68,7 @@ final class FlatGeobufInput {
               "feature " + ++count,
               values,
               () -> shape(feature, header, srid),
-              () -> srid,
+              _ -> srid,
               values::toString));
     }
     if (count < header.featuresCount()) {

@@ -42,19 +42,19 @@ final class GeoJsonInput {
   private final RowVisitor visitor;
   private long features;
 
-  /** The members of a feature, such as its id, that a property has contradicted so far. */
-  private final Set<String> contradicted = new HashSet<>();
+  /** What the features that were read so far have shown. */
+  private final FeatureMembers seen = new FeatureMembers(new HashSet<>(), new HashSet<>());
 
-  private final Supplier<Set<String>> contradictedInFile;
+  private final Supplier<FeatureMembers> ofLoad;
 
-  GeoJsonInput(InputOptions hints, RowVisitor visitor, Supplier<Set<String>> contradictedInFile) {
+  GeoJsonInput(InputOptions hints, RowVisitor visitor, Supplier<FeatureMembers> ofLoad) {
     this.hints = hints;
     this.visitor = visitor;
-    this.contradictedInFile = contradictedInFile;
+    this.ofLoad = ofLoad;
   }
 
-  /** Returns the members of features that a property of their name contradicts in any feature. */
-  static Set<String> contradictedMembers(InputStream in, InputOptions hints) throws IOException {
+  /** Reads a whole file for what its properties say about the members of its features. */
+  static FeatureMembers surveyMembers(InputStream in, InputOptions hints) throws IOException {
     RowVisitor idle =
         new RowVisitor() {
           @Override
@@ -63,9 +63,9 @@ final class GeoJsonInput {
           @Override
           public void row(InputRow row) {}
         };
-    GeoJsonInput survey = new GeoJsonInput(hints, idle, Set::of);
+    GeoJsonInput survey = new GeoJsonInput(hints, idle, () -> FeatureMembers.NONE);
     survey.read(in);
-    return survey.contradicted;
+    return survey.seen;
   }
 
   void read(InputStream in) throws IOException {
@@ -166,47 +166,36 @@ final class GeoJsonInput {
             place,
             values,
             () -> shape(feature, srid),
-            () -> srid(feature, srid),
+            _ -> srid(feature, srid),
             feature::toString));
   }
 
   /** Returns a feature's properties, its id, and the date that JSON-FG keeps beside them. */
   private Map<String, JsonNode> valuesOf(JsonNode feature) {
     Map<String, JsonNode> values = new LinkedHashMap<>();
-    List<String> displaced = new ArrayList<>();
+    Map<String, JsonNode> displaced = new LinkedHashMap<>();
     for (String member : List.of("id", "time")) {
       if (member.equals("id") ? feature.has(member) : feature.path(member).isObject()) {
         JsonNode own = feature.get(member);
         JsonNode property = feature.path("properties").get(member);
+        if (property != null && !own.isNull() && !text(own).equals(text(property))) {
+          seen.contradicted().add(member);
+        }
+        // With --round, a property takes the place of the feature's own id.
         boolean mayBeDropped = member.equals("id") && hints.values().round();
-        boolean isDisplaced =
-            property == null
-                ? !mayBeDropped && contradictedInFile.get().contains(member)
-                : !own.isNull() && !text(own).equals(text(property));
-        if (isDisplaced) {
-          contradicted.add(member);
-        }
-        values.put(member, isDisplaced ? NullNode.getInstance() : own);
-        if (isDisplaced && !mayBeDropped) {
-          displaced.add(member);
-        }
+        String field = mayBeDropped ? member : ofLoad.get().fieldOf(member);
+        values.put(member, NullNode.getInstance());
+        (field.equals(member) ? values : displaced).put(field, own);
       }
     }
-    feature
-        .path("properties")
-        .properties()
-        .forEach(each -> values.put(each.getKey(), each.getValue()));
-    displaced.forEach(
-        member -> values.put(unusedName("feature_" + member, values), feature.get(member)));
-    return values;
-  }
-
-  private static String unusedName(String wanted, Map<String, JsonNode> properties) {
-    String name = wanted;
-    for (int number = 2; properties.containsKey(name); number++) {
-      name = wanted + "_" + number;
+    for (Map.Entry<String, JsonNode> property : feature.path("properties").properties()) {
+      values.put(property.getKey(), property.getValue());
+      if (property.getKey().startsWith(FeatureMembers.PREFIX)) {
+        seen.taken().add(property.getKey());
+      }
     }
-    return name;
+    values.putAll(displaced);
+    return values;
   }
 
   /** A string may be a date, but is never taken for a number. */

@@ -133,7 +133,7 @@ final class GeoPackageInput {
               "feature " + count,
               values,
               () -> blob == null ? null : shape(blob, srid),
-              () -> srid,
+              _ -> srid,
               values::toString));
     }
   }

@@ -12,12 +12,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.geoquilt.export.CsvOutput;
 
 /** Finds the columns of a table that their names show to be its geometry. */
 final class GeometryNames {
   /** In each of these lists, an earlier name goes before a later. */
-  private static final List<String> SHAPES =
-      List.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
+  private static final List<String> SHAPES = CsvOutput.GEOMETRY_NAMES;
 
   private static final List<String> LONGITUDES =
       List.of(

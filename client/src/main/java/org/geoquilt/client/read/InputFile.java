@@ -20,8 +20,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.geoquilt.client.source.DarwinCoreTable;
 import org.geoquilt.client.source.SourceFile;
 import org.geoquilt.crs.CrsTables;
@@ -54,8 +56,12 @@ public final class InputFile {
   private final Supplier<Heading> wholeHeading =
       Suppliers.memoize(() -> isGeoJson() ? headingOfAllFeatures() : firstHeading());
 
-  private final Supplier<Set<String>> contradictedMembers =
-      Suppliers.memoize(this::findContradictedMembers);
+  private final Supplier<FeatureMembers> ownMembers = Suppliers.memoize(this::surveyMembers);
+
+  /** What all the GeoJSON files of its load show together. */
+  private final Supplier<FeatureMembers> members;
+
+  private final Map<String, Boolean> projectedFields = new ConcurrentHashMap<>();
 
   public InputFile(Path path, InputOptions hints) {
     this(SourceFile.of(path), hints);
@@ -70,6 +76,37 @@ public final class InputFile {
     isSystemGiven = hints.srid() != null;
     this.hints = readsDeclarations ? withDeclaredSystem(hints) : hints;
     spellings = new Spellings(this);
+    members = ownMembers;
+  }
+
+  private InputFile(InputFile file, ValueOptions values, Supplier<FeatureMembers> members) {
+    source = file.source;
+    isSystemGiven = file.isSystemGiven;
+    hints = file.hints.with(values);
+    spellings = new Spellings(this);
+    this.members = members;
+  }
+
+  /** Returns this file with other options for its values. */
+  public InputFile with(ValueOptions values) {
+    return new InputFile(this, values, members);
+  }
+
+  /** Returns the files of one load, which then agree on the column of a feature's own id. */
+  public static List<InputFile> together(List<InputFile> files) {
+    Set<InputFile> features =
+        files.stream().filter(InputFile::isGeoJson).collect(Collectors.toSet());
+    Supplier<FeatureMembers> ofAll =
+        Suppliers.memoize(
+            () ->
+                features.stream()
+                    .map(file -> file.ownMembers.get())
+                    .reduce(FeatureMembers.NONE, FeatureMembers::union));
+    return files.stream()
+        .map(
+            file ->
+                features.contains(file) ? new InputFile(file, file.hints.values(), ofAll) : file)
+        .toList();
   }
 
   /** Whether the names of the file's coordinates rule out a system that is declared beside it. */
@@ -208,7 +245,7 @@ public final class InputFile {
       } else if (start.startsWith("fgb\3")) {
         FlatGeobufInput.read(in, hints, visitor);
       } else if (GEOJSON.matcher(start).lookingAt()) {
-        new GeoJsonInput(hints, visitor, contradictedMembers).read(in);
+        new GeoJsonInput(hints, visitor, members).read(in);
       } else if (XML.matcher(start).lookingAt() || (start.contains("\0") && !hasWideCharacters())) {
         throw new IllegalArgumentException(
             "not a Shapefile (.shp), GeoPackage, GeoParquet, FlatGeobuf, CSV or GeoJSON; give --encoding"
@@ -245,12 +282,18 @@ public final class InputFile {
     }
   }
 
-  private Set<String> findContradictedMembers() {
+  private FeatureMembers surveyMembers() {
     try (InputStream in = open()) {
-      return GeoJsonInput.contradictedMembers(in, hints);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return GeoJsonInput.surveyMembers(in, hints);
+    } catch (IOException | IllegalArgumentException _) {
+      // The reading of this file fails the load too, and names the right file.
+      return FeatureMembers.NONE;
     }
+  }
+
+  /** Whether the shapes that a field has as text are, by their numbers, not in degrees. */
+  public boolean isProjected(String field) {
+    return projectedFields.computeIfAbsent(field, _ -> FurtherShapeSurvey.isProjected(this, field));
   }
 
   private Heading headingOfAllFeatures() {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.geoquilt.crs.CrsIdentifier;
 import org.geoquilt.crs.CrsTables;
+import org.geoquilt.crs.SystemCodes;
 import org.geoquilt.crs.SystemDefinitions;
 import org.geoquilt.data.type.Geometries;
 
@@ -117,15 +118,7 @@ public record InputOptions(
 
   /** The SRID of a file that names its system, as "EPSG:3857" or "urn:ogc:def:crs:OGC::CRS84". */
   int sridOf(String system) {
-    if (srid != null || system.endsWith(":CRS84")) {
-      return sridOrLonLat();
-    }
-    // Of a compound URN, the first part is the horizontal system.
-    String first = system.replaceFirst("(?i)^urn:ogc:def:crs,([^,]*),.*", "$1");
-    if (first.matches("(?i)(.*[:/])?(EPSG|ESRI)[:/](.*[:/])?\\d{1,6}")) {
-      return Integer.parseInt(first.replaceAll(".*[:/]", ""));
-    }
-    throw noCode();
+    return srid != null ? srid : SystemCodes.sridOf(system).orElseThrow(InputOptions::noCode);
   }
 
   /**
@@ -148,6 +141,6 @@ public record InputOptions(
 
   private static IllegalArgumentException noCode() {
     return new IllegalArgumentException(
-        "its coordinate system has no EPSG code, or differs from the one that it names; give one with --from-srid");
+        "its coordinate system is unknown, has no EPSG code, or differs from the one that it names; give one with --from-srid");
   }
 }

@@ -1,8 +1,9 @@
 package org.geoquilt.client.read;
 
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.locationtech.jts.geom.Geometry;
@@ -16,7 +17,8 @@ import org.locationtech.jts.geom.Geometry;
  *     and then the values mean nothing
  * @param original the row as nearly as text can show it
  * @param doubtful the position of a value that, if it is bad, shows that the file was cut; or -1
- * @param system gives the SRID of shapes among the values that name none
+ * @param system gives, by a field's name, the SRID of a shape there that names none; throws
+ *     SqlException if that is not known
  */
 public record InputRow(
     String place,
@@ -24,12 +26,12 @@ public record InputRow(
     Supplier<Geometry> shape,
     Supplier<String> original,
     int doubtful,
-    IntSupplier system) {
+    ToIntFunction<String> system) {
   InputRow(
       String place,
       List<String> values,
       Supplier<Geometry> shape,
-      IntSupplier system,
+      ToIntFunction<String> system,
       Supplier<String> original) {
     this(place, values, shape, original, -1, system);
   }
@@ -42,6 +44,20 @@ public record InputRow(
           return shape.get();
         };
     return new InputRow(place, values, checked, original, doubtful, system);
+  }
+
+  /** Returns this row of a file that says that some fields' shapes are not in the row's system. */
+  InputRow withUnknownSystemOf(Set<String> fields) {
+    ToIntFunction<String> known =
+        field -> {
+          if (fields.contains(field)) {
+            throw bad(
+                "the file's system for it is unknown, or has no EPSG code; load it into a geometry"
+                    + " column without an SRID, or name the system of all shapes with --from-srid");
+          }
+          return system.applyAsInt(field);
+        };
+    return new InputRow(place, values, shape, original, doubtful, known);
   }
 
   InputRow perhapsCutIn(int value) {

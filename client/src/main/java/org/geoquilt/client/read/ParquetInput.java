@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
@@ -116,9 +118,15 @@ final class ParquetInput {
                         .asText()
                         .equals("counterclockwise"))
             .toArray();
+    Set<String> unplaced =
+        IntStream.range(0, fields.size())
+            .filter(at -> isSpatial(at) && !columns.get(at).type().isSpatial())
+            .mapToObj(names::get)
+            .collect(Collectors.toSet());
     for (long count = 1; !first.isEmpty() || file.hasNext(); count++) {
       List<String> values = first.isEmpty() ? file.next(this::values) : first.remove();
-      InputRow row = shape.row("row " + count, values, values::toString);
+      InputRow row =
+          shape.row("row " + count, values, values::toString).withUnknownSystemOf(unplaced);
       visitor.row(
           oriented.length == 0 ? row : row.checkedBy(() -> requireSmallerSides(values, oriented)));
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.geoquilt.crs.CrsTables;
 import org.geoquilt.crs.SystemColumn;
 import org.geoquilt.data.format.TextFormat;
@@ -29,8 +30,13 @@ final class RowCoordinates {
   private final int usualSrid;
   private final List<SystemColumn> systems;
 
-  /** The columns that name a system only for shapes, such as that of a footprint. */
-  private final List<SystemColumn> systemsOfShapes;
+  /** The columns that name the system of a geometry that is a footprint. */
+  private final List<SystemColumn> systemsOfFootprints;
+
+  /** The column that names the system of footprints alone. */
+  private final Optional<SystemColumn> footprintSystem;
+
+  private final IntPredicate isFootprint;
 
   /** The systems that the keys of its folders name. */
   private final List<Integer> keyed;
@@ -51,7 +57,9 @@ final class RowCoordinates {
     declared = null;
     keyed = List.of();
     systems = List.of();
-    systemsOfShapes = List.of();
+    systemsOfFootprints = List.of();
+    footprintSystem = Optional.empty();
+    isFootprint = _ -> false;
     namedAsDegrees = false;
   }
 
@@ -76,32 +84,28 @@ final class RowCoordinates {
     namedAsDegrees = GeometryNames.isLatitude(y);
     declared = file.hints().srid();
     List<SystemColumn> ofAll = SystemColumn.among(meanings);
-    systemsOfShapes =
-        SystemColumn.ofShapesAmong(meanings).stream()
+    List<SystemColumn> ofFootprints = SystemColumn.ofFootprintsAmong(meanings);
+    isFootprint = SystemColumn.footprintsAmong(meanings);
+    footprintSystem =
+        ofFootprints.stream()
             .filter(column -> !file.isSystemGiven() && !ofAll.contains(column))
-            .toList();
-    if (file.isSystemGiven() || GeometryNames.saysWgs84(y)) {
-      systems = List.of();
-      keyed = List.of();
-    } else {
-      keyed = file.systemsOfKeys(file.hints());
-      systems =
-          positions.size() < 2
-              ? SystemColumn.ofShapesAmong(meanings)
-              : SystemColumn.among(meanings);
-    }
+            .findFirst();
+    boolean isSettled = file.isSystemGiven() || GeometryNames.saysWgs84(y);
+    keyed = isSettled ? List.of() : file.systemsOfKeys(file.hints());
+    systems = isSettled ? List.of() : ofAll;
+    systemsOfFootprints = isSettled || positions.size() == 2 ? systems : ofFootprints;
   }
 
-  /** Returns the system of the shapes that a row has beside its geometry. */
-  int sridOfFurtherShapes(List<String> values) {
-    return systemsOfShapes.stream()
+  /** Returns the system of the shape that a row has in a field beside its geometry. */
+  int sridOfFurtherShape(int field, List<String> values) {
+    return footprintSystem.filter(_ -> isFootprint.test(field)).stream()
         .flatMapToInt(column -> column.sridOf(values.get(column.position())).stream())
         .findFirst()
-        .orElseGet(() -> sridOf(values));
+        .orElseGet(() -> sridOf(systems, values));
   }
 
   boolean systemVaries() {
-    return !systems.isEmpty() || !keyed.isEmpty();
+    return !systemsOfFootprints.isEmpty() || !keyed.isEmpty();
   }
 
   /**
@@ -109,13 +113,13 @@ final class RowCoordinates {
    * agree. A projected one never means a longitude and a latitude. For others it goes before a
    * datum.
    */
-  private int sridOf(List<String> values, Integer... own) {
+  private int sridOf(List<SystemColumn> columns, List<String> values, Integer... own) {
     if (!systemVaries()) {
       return usualSrid;
     }
     NavigableSet<Integer> claims = new TreeSet<>(keyed);
     Optional.ofNullable(declared).ifPresent(claims::add);
-    for (SystemColumn column : SystemColumn.governing(systems, values)) {
+    for (SystemColumn column : SystemColumn.governing(columns, values)) {
       String value = values.get(column.position());
       column.sridOf(value).stream()
           .filter(
@@ -145,14 +149,26 @@ final class RowCoordinates {
    * Gives a shape the system of its row, unless it has its own. That must agree with the row's too,
    * except WGS 84 and the SRID of WKB, by which an export overrules a column that is out of date.
    */
-  Geometry locate(Geometry shape, boolean isBinary, List<String> values) {
+  Geometry locate(Geometry shape, int field, boolean isBinary, List<String> values) {
+    List<SystemColumn> columns = isFootprint.test(field) ? systemsOfFootprints : systems;
     if (shape.getSRID() == 0) {
-      return unambiguous(Geometries.withSrid(shape, sridOf(values)));
+      int srid = sridOf(columns, values);
+      // Release 0.4 exported WGS 84 without a prefix wherever the footprint's system was that too.
+      if (srid != usualSrid && footprintSystem.filter(own -> namesWgs84(own, values)).isPresent()) {
+        throw InputRow.bad(
+            "it may be in the system %d of its row, or in WGS 84 as its footprint is; say which with --from-srid"
+                .formatted(srid));
+      }
+      return unambiguous(Geometries.withSrid(shape, srid));
     }
     if (shape.getSRID() != Geometries.WGS_84 && !isBinary) {
-      var _ = sridOf(values, shape.getSRID());
+      var _ = sridOf(columns, values, shape.getSRID());
     }
     return shape;
+  }
+
+  private static boolean namesWgs84(SystemColumn column, List<String> values) {
+    return column.named(values.get(column.position())).orElse(0) == Geometries.WGS_84;
   }
 
   /** A catalogue of images has shapes in degrees, beside the projected system of each image. */
@@ -168,7 +184,7 @@ final class RowCoordinates {
   }
 
   Geometry point(List<String> values, String place) {
-    int srid = sridOf(values);
+    int srid = sridOf(systems, values);
     return unambiguous(
         Geometries.point(
             ordinate(values, positions.getFirst(), srid, place),

@@ -140,7 +140,7 @@ public record ShapeColumns(
         place,
         ordered,
         () -> shape(place, values),
-        () -> coordinates.sridOfFurtherShapes(values),
+        field -> coordinates.sridOfFurtherShape(names.indexOf(field), values),
         original);
   }
 
@@ -202,14 +202,19 @@ public record ShapeColumns(
     }
     return shape == null
         ? null
-        : coordinates.locate(shape, text.startsWith("0") || text.startsWith("\\x"), values);
+        : coordinates.locate(
+            shape, positions.getFirst(), text.startsWith("0") || text.startsWith("\\x"), values);
   }
 
   /** Reads WKT or hexadecimal WKB. The SRID is for a shape that names none. */
   public static Geometry parse(String text, int srid) {
-    String withoutByteaPrefix = text.startsWith("\\x") ? text.substring(2) : text;
-    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, withoutByteaPrefix);
+    Geometry shape = (Geometry) TextFormat.parse(Type.GEOMETRY, withoutByteaPrefix(text));
     return shape.getSRID() == 0 && srid != 0 ? Geometries.withSrid(shape, srid) : shape;
+  }
+
+  /** Returns a shape as COPY takes it, also if the file has it as bytes. */
+  public static String withoutByteaPrefix(String text) {
+    return text.startsWith("\\x") ? text.substring(2) : text;
   }
 
   /** pandas and NumPy write a missing number as NaN. */

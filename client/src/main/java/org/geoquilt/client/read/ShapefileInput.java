@@ -91,7 +91,7 @@ final class ShapefileInput {
                 "feature " + number,
                 values.get(),
                 () -> ShapefileGeometry.decode(shape, srid),
-                () -> srid,
+                _ -> srid,
                 values.get()::toString));
       }
     }
