@@ -133,6 +133,10 @@ class MovingDataTest {
           RETURN (SELECT count(*) FROM nests WHERE geom && area AND common(kind) AND quoted(kind));
         CREATE VIEW june AS SELECT kind FROM nests WHERE seen >= '2024-06-01' AND meets(geom, geom);
         CREATE VIEW spring AS SELECT kind FROM nests WHERE day > '03/04/2024';
+        CREATE VIEW twice AS SELECT kind, '03/04/2024' || kind AS said FROM nests
+          WHERE day > '03/04/2024' AND kind <> '03/04/2024';
+        CREATE VIEW grouped AS SELECT seen >= '2024-06-01' AS late, min(kind || '2024-06-01') AS said
+          FROM nests GROUP BY seen >= '2024-06-01';
         CREATE MATERIALIZED VIEW total AS SELECT counted('LINESTRING(0 0,5 5)'::geometry);
         GRANT SELECT ON nests TO warden; ALTER TABLE nests ENABLE ROW LEVEL SECURITY;
         CREATE POLICY every ON nests USING (true);
@@ -143,6 +147,7 @@ class MovingDataTest {
     String question =
         """
         TABLE june; TABLE spring; TABLE total; SELECT counted('POINT(1 1)');
+        TABLE twice; TABLE grouped ORDER BY 1;
         BEGIN; INSERT INTO kept DEFAULT VALUES RETURNING seen = '2024-06-01 00:00+00', day; ROLLBACK;
         SET ROLE warden; SELECT kind FROM kept""";
     String expected = sql(geoquilt, question);

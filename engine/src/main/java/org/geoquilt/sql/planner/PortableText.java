@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -170,12 +171,22 @@ public record PortableText(NameEnvironment session) {
 
   /** Stored times are read in UTC and with the month first, and a dump in any way. */
   private List<Token> withPlainTimes(List<Token> query, List<Type> parameters) {
-    return unlessRefused(
+    Function<List<Token>, Optional<List<String>>> planning =
+        text -> new Observer("", true, parameters).headings(text);
+    Function<List<Token>, Optional<List<Token>>> fixing =
+        text ->
+            unlessRefused(
+                () ->
+                    TimeLiterals.forAnySession(
+                        text, TimeSettings.DEFAULT, () -> planning.apply(text)));
+    return fixing
+        .apply(query)
+        .or(
             () ->
-                TimeLiterals.forAnySession(
+                SharedLiterals.rewrite(
                     query,
-                    TimeSettings.DEFAULT,
-                    () -> new Observer("", true, parameters).headings(query)))
+                    TimeLiterals.withSeveralTypes(() -> planning.apply(query)),
+                    text -> planning.apply(text).flatMap(_ -> fixing.apply(text))))
         .orElse(query);
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.Maps;
+import java.util.Collections;
 import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -135,11 +137,7 @@ public final class TimeLiterals {
     if (author.equals(reader) || tokens.stream().noneMatch(TimeLiterals::mayBeTime)) {
       return tokens;
     }
-    Map<String, Set<Type>> uses = new HashMap<>();
-    SessionZone.withLiterals(
-        author,
-        (text, type) -> uses.computeIfAbsent(text, _ -> EnumSet.noneOf(Type.class)).add(type),
-        planning);
+    Map<String, Set<Type>> uses = usesOfLiterals(author, planning);
     return tokens.stream()
         .map(
             token ->
@@ -149,6 +147,23 @@ public final class TimeLiterals {
                         unambiguous(token.text(), uses.get(token.text()), author, reader))
                     : token)
         .toList();
+  }
+
+  private static Map<String, Set<Type>> usesOfLiterals(TimeSettings author, Supplier<?> planning) {
+    Map<String, Set<Type>> uses = new HashMap<>();
+    SessionZone.withLiterals(
+        author,
+        (text, type) -> uses.computeIfAbsent(text, _ -> EnumSet.noneOf(Type.class)).add(type),
+        planning);
+    return uses;
+  }
+
+  /** Returns the literals of a stored text that it reads both as a time and as another type. */
+  static Set<String> withSeveralTypes(Supplier<?> planning) {
+    return Maps.filterValues(
+            usesOfLiterals(TimeSettings.DEFAULT, planning),
+            types -> types.size() > 1 && !Collections.disjoint(types, TIMES))
+        .keySet();
   }
 
   private static boolean mayBeTime(Token token) {

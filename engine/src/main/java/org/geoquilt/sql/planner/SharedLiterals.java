@@ -1,0 +1,66 @@
+package org.geoquilt.sql.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.sql.lexer.Token;
+
+/**
+ * Tells the mentions of one literal apart, such as {@code '01/02/2020'} as a date and as a text.
+ * Planning reports a literal's types by its text alone, so each mention gets its own number of
+ * trailing spaces, which change no time.
+ */
+final class SharedLiterals {
+  /** Each try plans the query a few times. These are all the ways to divide eight mentions. */
+  private static final int MOST_TRIES = 128;
+
+  private SharedLiterals() {}
+
+  /**
+   * Returns the text as a function rewrites it once the mentions of these literals differ. The
+   * function must keep the positions, and give nothing for a text that it cannot rewrite.
+   */
+  static Optional<List<Token>> rewrite(
+      List<Token> text,
+      Set<String> literals,
+      Function<List<Token>, Optional<List<Token>>> rewriting) {
+    int[] mentions =
+        IntStream.range(0, text.size())
+            .filter(at -> text.get(at).kind() == Token.Kind.STRING)
+            .filter(at -> literals.contains(text.get(at).text()))
+            .toArray();
+    // An expression must read the same in GROUP BY, so divisions into two sets are tried next.
+    Stream<IntUnaryOperator> divisions =
+        IntStream.range(1, Math.min(MOST_TRIES, 1 << Math.clamp(mentions.length - 1L, 0, 30)))
+            .mapToObj(bits -> mention -> mention < Integer.SIZE ? (bits >> mention) & 1 : 0);
+    return Stream.concat(Stream.of(IntUnaryOperator.identity()), divisions)
+        .map(spaces -> padded(text, mentions, spaces))
+        .flatMap(padded -> rewriting.apply(padded).map(to -> changes(text, padded, to)).stream())
+        .findFirst();
+  }
+
+  private static List<Token> padded(List<Token> text, int[] mentions, IntUnaryOperator spaces) {
+    List<Token> padded = new ArrayList<>(text);
+    for (int mention = 0; mention < mentions.length; mention++) {
+      String literal = text.get(mentions[mention]).text() + " ".repeat(spaces.applyAsInt(mention));
+      padded.set(mentions[mention], new Token(Token.Kind.STRING, literal));
+    }
+    return padded;
+  }
+
+  /** Returns the text with those tokens that the rewriting has changed. */
+  private static List<Token> changes(List<Token> text, List<Token> padded, List<Token> rewritten) {
+    return IntStream.range(0, text.size())
+        .mapToObj(
+            at ->
+                rewritten.get(at).text().equals(padded.get(at).text())
+                    ? text.get(at)
+                    : rewritten.get(at))
+        .toList();
+  }
+}
