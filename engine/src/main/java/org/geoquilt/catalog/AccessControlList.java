@@ -1,5 +1,6 @@
 package org.geoquilt.catalog;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,19 @@ public final class AccessControlList {
       }
     }
     return reached;
+  }
+
+  /** Returns what both lists give. A grant has its option only if it has that in both. */
+  public static List<Grant> common(List<Grant> some, List<Grant> others) {
+    Set<Grant> known = Set.copyOf(others);
+    return some.stream()
+        .flatMap(
+            each ->
+                known.contains(each)
+                    ? Stream.of(each)
+                    : Stream.of(each.withGrantOption(false))
+                        .filter(_ -> known.contains(each.withGrantOption(!each.grantable()))))
+        .toList();
   }
 
   /** Returns the list for a new owner, whose own entries become the owner's. */

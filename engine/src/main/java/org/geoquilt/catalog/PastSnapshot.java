@@ -213,7 +213,8 @@ public final class PastSnapshot {
         && then.protection().policies().equals(today.protection().policies())
         && then.protection().options().equals(today.protection().options())
         && (then instanceof Table
-            || then.protection().grants().containsAll(today.protection().grants()));
+            || today.protection().grants().stream()
+                .allMatch(grant -> then.protection().grants().stream().anyMatch(grant::matches)));
   }
 
   /** A closed table looks empty, so a view that hides what it lists must run as its reader. */
@@ -226,9 +227,7 @@ public final class PastSnapshot {
     return table.withRights(
         table.owner(),
         new Protection(
-            today.grants().stream()
-                .filter(grant -> keepsRights && then.grants().contains(grant))
-                .toList(),
+            keepsRights ? AccessControlList.common(today.grants(), then.grants()) : List.of(),
             today.waived(),
             keepsRights ? today.policies() : List.of(),
             Sets.union(today.options(), then.options()),

@@ -67,6 +67,7 @@ class RestoreBesideOthersTest extends RestoreFixture {
           DELETE FROM t; ALTER TABLE t RENAME rare TO seldom  | 1
           ALTER TABLE t ADD later int; GRANT SELECT (later) ON t TO eve | 1
           GRANT SELECT (rare) ON t TO eve                     | 1
+          GRANT SELECT (id) ON t TO eve WITH GRANT OPTION     | 1
           REVOKE SELECT (id) ON t FROM eve                    | 42501
           DELETE FROM t; ALTER POLICY common ON t USING (true) | 42501
           ALTER TABLE t DISABLE ROW LEVEL SECURITY            | 42501
@@ -97,6 +98,26 @@ class RestoreBesideOthersTest extends RestoreFixture {
           .containsExactly(seen);
       assertThat(eve.failure("SELECT rare FROM t")).isEqualTo("42501");
     }
+  }
+
+  @Test
+  void testSnapshotGivesAGrantOptionOnlyIfItHeldOnBothDays() throws Exception {
+    sql.run("DROP ROLE IF EXISTS ida; CREATE ROLE ida");
+    sql.run(
+        """
+        CREATE SCHEMA s; CREATE TABLE s.t (id int); GRANT USAGE ON SCHEMA s TO ida;
+        GRANT SELECT ON s.t TO ida; GRANT INSERT, DELETE ON s.t TO ida WITH GRANT OPTION""");
+    backUpWithSnapshot(
+        """
+        GRANT SELECT ON s.t TO ida WITH GRANT OPTION; REVOKE GRANT OPTION FOR INSERT ON s.t FROM ida;
+        GRANT USAGE ON SCHEMA s TO ida WITH GRANT OPTION""");
+    trip.empty();
+    restore("s");
+
+    assertThat(
+            sql.run(
+                "SELECT privilege_type, is_grantable FROM information_schema.table_privileges WHERE grantee = 'ida'"))
+        .containsExactlyInAnyOrder("SELECT|NO", "INSERT|NO", "DELETE|YES");
   }
 
   @Test
