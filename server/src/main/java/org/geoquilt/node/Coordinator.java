@@ -1,5 +1,9 @@
 package org.geoquilt.node;
 
+import org.geoquilt.session.system.RuleConstants;
+import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.catalog.Namespace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -94,6 +98,7 @@ public final class Coordinator {
     if (options.ensemble.isEmpty()) {
       CatalogChallenge.requireWorkersFollow(node);
     }
+    bindStoredNames(node.catalog());
 
     Controller controller =
         node.own(
@@ -119,6 +124,22 @@ public final class Coordinator {
                 && !node.directory().status().equals(NodeStatus.STOPPING));
     awaitGateway.run();
     membership.join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
+  }
+
+  /** The rules of release 0.3 name their tables. A catalog without such names gets no commit. */
+  private static void bindStoredNames(Catalog catalog) {
+    Namespace stored = catalog.latest().namespace();
+    if (!RuleConstants.bindStoredNames(stored).equals(stored)) {
+      try (Lease lease = catalog.openWrite()) {
+        catalog.update(
+            lease,
+            base ->
+                new CatalogChange(
+                    base.withNamespace(RuleConstants.bindStoredNames(base.namespace())),
+                    List.of(),
+                    true));
+      }
+    }
   }
 
   /** The catalog is not migrated under a node that cannot read it. */

@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import org.geoquilt.session.system.RuleConstants;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -117,6 +118,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                   services.catalog().sequences(),
                   notices)
               .run(call);
+      case "system.bind_restored/0" -> bindRestored(context);
       case "system.close_restored/1" ->
           new RestoredRights(context, notices)
               .close(context.table(TableName.ofListed(arguments.getFirst())));
@@ -170,6 +172,19 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         context.names().find(listed).isPresent()
             ? listed
             : TableName.ofListed(text, name -> text.equals(name.schema() + "." + name.name())));
+  }
+
+  /** A restored table's rule may name a view or a table that was restored after it. */
+  private static void bindRestored(StatementContext context) {
+    Load load = context.transaction().load("CALL");
+    for (Table table : context.snapshot().namespace().tables()) {
+      if (load.base().namespace().relation(table.oid()).isEmpty()) {
+        Table bound = RuleConstants.bind(table, _ -> true, context.names());
+        if (!bound.rules().equals(table.rules())) {
+          load.ddl().redefine(bound);
+        }
+      }
+    }
   }
 
   /** Moves a table's sequences past a number. The backups of earlier releases call this. */

@@ -196,6 +196,25 @@ class RestoredBindingsTest extends RestoreFixture {
   }
 
   @Test
+  void testRestoredDefaultsAreBoundToAViewAndInACircle() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE s.notes (about oid, other oid); CREATE VIEW s.listed AS TABLE s.notes;
+        CREATE TABLE s.replies (about oid DEFAULT 's.notes'::regclass);
+        ALTER TABLE s.notes ALTER about SET DEFAULT 's.listed'::regclass,
+          ALTER other SET DEFAULT 's.replies'::regclass;
+        INSERT INTO s.notes DEFAULT VALUES""");
+    trip.run(backup);
+    sql.run(
+        "ALTER VIEW s.listed RENAME TO a; ALTER TABLE s.replies RENAME TO b; ALTER TABLE s.notes RENAME TO c");
+
+    assertThat(sql.run("INSERT INTO s.c DEFAULT VALUES RETURNING about::regclass, other::regclass"))
+        .containsExactly("s.a|s.b");
+    assertThat(sql.run("INSERT INTO s.b DEFAULT VALUES RETURNING about::regclass"))
+        .containsExactly("s.c");
+  }
+
+  @Test
   void testRestoredDefaultAndCheckAreBoundToTheRestoredTable() throws Exception {
     sql.run(
         """

@@ -66,19 +66,59 @@ class RuleConstantsTest extends RightsFixture {
 
   /** A name stays in the rule, as in one that an earlier release has stored. */
   @Test
-  void testAlterationBindsNoRuleButItsOwnAndNoneToATemporaryTable() throws SQLException {
-    SqlClient first = logIn("ann", 1);
-    first.run(
+  void testAlterationBindsNoRuleButItsOwn() throws SQLException {
+    administrator.run(
         """
-        CREATE TEMP TABLE passing (id int);
-        CREATE TABLE lasting (about text DEFAULT 'passing'::regclass::text);
-        DROP TABLE passing; CREATE TABLE passing (id int)""");
+        CALL system.define('table', 'lasting',
+          $$CREATE TABLE lasting (about text DEFAULT 'passing'::regclass::text)$$);
+        ALTER TABLE lasting OWNER TO ann""");
+    ann.run("CREATE TABLE passing (id int)");
 
-    first.run("ALTER TABLE lasting ADD remark text; ALTER TABLE passing RENAME TO passed");
+    ann.run("ALTER TABLE lasting ADD remark text; ALTER TABLE passing RENAME TO passed");
 
     ann.run("CREATE TABLE passing (id int)");
     assertThat(ann.run("INSERT INTO lasting DEFAULT VALUES RETURNING about"))
         .containsExactly("passing");
+  }
+
+  @Test
+  void testOnlyATemporaryTableMayNameATemporaryOne() throws SQLException {
+    SqlClient first = logIn("ann", 1);
+    first.run("CREATE TEMP TABLE brief (id int); CREATE TABLE kept (about oid)");
+    first.run("CREATE TEMP TABLE beside (about oid DEFAULT 'brief'::regclass)");
+
+    assertFails("0A000", first, "CREATE TABLE longer (about oid DEFAULT 'brief'::regclass)");
+    assertFails("0A000", first, "ALTER TABLE kept ADD CHECK (about = 'brief'::regclass)");
+    first.run("ALTER TABLE kept ALTER about SET DEFAULT 'brief'::text::regclass");
+  }
+
+  /** A definition from a backup is stored as it is, as release 0.3 stored each. */
+  @Test
+  void testStartOfACoordinatorBindsTheNamesOfAnEarlierRelease() throws Exception {
+    try (TestCluster own = new TestCluster(1)) {
+      try (SqlClient sql = new SqlClient(own.connect())) {
+        sql.run(
+            """
+            CREATE SCHEMA birds; CREATE SCHEMA far;
+            CALL system.define('table', 'birds.notes', $$CREATE TABLE birds.notes (
+              a oid DEFAULT 'plots'::regclass, b oid DEFAULT 'zones'::regclass,
+              c oid DEFAULT 'far.plots'::regclass, d oid DEFAULT 'twins'::regclass)$$);
+            CREATE TABLE birds.plots (); CREATE TABLE far.plots (); CREATE TABLE far.zones ();
+            CREATE TABLE birds.twins (); CREATE TABLE twins ()""");
+      }
+      own.kill("coordinator-1");
+      own.start("coordinator-1");
+      try (SqlClient sql = new SqlClient(own.connect())) {
+        sql.run(
+            """
+            ALTER TABLE birds.plots RENAME TO a; ALTER TABLE far.zones RENAME TO b;
+            ALTER TABLE far.plots RENAME TO c; SET search_path = birds""");
+        assertThat(
+                sql.run(
+                    "INSERT INTO notes DEFAULT VALUES RETURNING a::regclass, b::regclass, c::regclass, d::regclass"))
+            .containsExactly("a|far.b|far.c|twins");
+      }
+    }
   }
 
   @Test

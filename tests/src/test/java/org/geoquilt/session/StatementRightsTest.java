@@ -110,6 +110,7 @@ class StatementRightsTest extends RightsFixture {
       CALL system.forget_history()
       CALL system.create_snapshot('made')
       CALL system.release_snapshot('before')
+      CALL system.bind_restored()
       CALL system.close_restored('ann.nests')
       CALL system.restore_audit()
       CALL system.restore_labels()

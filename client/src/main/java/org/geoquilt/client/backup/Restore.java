@@ -178,6 +178,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         .forEach(view -> untyped.put(view.name(), view));
     connection.clearWarnings();
     List<String> said = new ArrayList<>(defineRelations(relations));
+    try (Statement binding = connection.createStatement()) {
+      binding.execute("CALL system.bind_restored()");
+    }
     for (RowFiles table :
         tables.stream()
             .sorted(Comparator.comparing(each -> !untyped.containsKey(each.table())))

@@ -1,5 +1,8 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.error.SqlException;
+import org.geoquilt.catalog.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -29,8 +32,8 @@ public final class RuleConstants {
   private RuleConstants() {}
 
   /**
-   * Returns the table as it is to be kept. A name stays a name if it means no table, or one that
-   * ends before this one.
+   * Returns the table as it is to be kept. A name stays a name if it means no table. Fails with
+   * 0A000 if a lasting table's rule names a temporary one.
    *
    * @param isStated tells by its position whether the statement has written a rule. Any other was
    *     written under another session's names
@@ -46,21 +49,72 @@ public final class RuleConstants {
   private static TableRule bind(TableRule rule, Table table, NameResolver names) {
     Namespace namespace = names.environment().snapshot().namespace();
     TableName own = new TableName(namespace.schemaOf(table).name(), table.name());
-    Function<TableName, Optional<Relation>> lookUp =
-        name ->
-            willMean(name, own, names)
-                ? Optional.of(table)
-                : names
-                    .find(name)
-                    .filter(Table.class::isInstance)
-                    .filter(used -> namespace.isTemporary(table) || !namespace.isTemporary(used));
+    TableRule bound =
+        bind(rule, name -> willMean(name, own, names) ? Optional.of(table) : names.find(name));
+    if (!namespace.isTemporary(table)
+        && tablesOf(bound, namespace).stream().anyMatch(namespace::isTemporary)) {
+      throw SqlException.unsupported(
+          "a temporary table in a default or check of a lasting table",
+          "Cast the name to text before regclass, to have it looked up for each row.");
+    }
+    return bound;
+  }
+
+  private static TableRule bind(TableRule rule, Function<TableName, Optional<Relation>> lookUp) {
     return edited(
         rule,
         sql ->
             RegclassLiterals.replace(
                 sql,
                 literal ->
-                    RegclassLiterals.parse(literal).flatMap(lookUp).map(RuleConstants::number)));
+                    RegclassLiterals.parse(literal)
+                        .flatMap(lookUp)
+                        .filter(Table.class::isInstance)
+                        .map(RuleConstants::number)));
+  }
+
+  /**
+   * Binds the names that release 0.3 stored. Their authors' search paths are not known, so a name
+   * without a schema is looked for in its table's schema and in public, and then in all others. It
+   * stays a name if that finds two relations.
+   */
+  public static Namespace bindStoredNames(Namespace namespace) {
+    List<Table> changed = new ArrayList<>();
+    for (Table table : namespace.tables()) {
+      List<TableRule> rules =
+          table.rules().stream().map(rule -> bindStoredNames(rule, table, namespace)).toList();
+      if (!rules.equals(table.rules()) && !namespace.isTemporary(table)) {
+        changed.add(table.withRules(rules));
+      }
+    }
+    return changed.isEmpty() ? namespace : namespace.replace(List.of(), changed);
+  }
+
+  private static TableRule bindStoredNames(TableRule rule, Table table, Namespace namespace) {
+    // A default keeps the name that its sequence once had, which may be a table's by now.
+    return rule instanceof TableRule.Default given && !given.sequences().isEmpty()
+        ? rule
+        : SchemaDump.orStored(() -> bind(rule, name -> onlyMeaning(name, table, namespace)), rule);
+  }
+
+  private static Optional<Relation> onlyMeaning(TableName name, Table user, Namespace namespace) {
+    List<Relation> all =
+        namespace.schemas().stream()
+            .filter(schema -> !schema.isTemporary())
+            .filter(
+                schema ->
+                    name.isQualified()
+                        ? schema.name().equals(name.schema())
+                        : !name.name().startsWith("pg_"))
+            .flatMap(schema -> namespace.relation(schema.oid(), name.name()).stream())
+            .toList();
+    List<Relation> near =
+        all.stream()
+            .filter(each -> each.schema() == user.schema() || each.schema() == Schema.PUBLIC.oid())
+            .toList();
+    return Optional.of(near.isEmpty() ? all : near)
+        .filter(found -> found.size() == 1)
+        .map(List::getFirst);
   }
 
   /** A table that is being made may name itself, though no search finds it yet. */

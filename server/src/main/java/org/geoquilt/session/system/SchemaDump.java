@@ -288,7 +288,7 @@ public record SchemaDump(
 
   /**
    * A table's policies are restored after all relations. It waits for no view, which may read it,
-   * so a constant that names a view may come back unbound.
+   * so a restore binds a constant that names a view at its end.
    */
   private static Stream<Long> neededFirst(Relation user, Namespace namespace) {
     return user instanceof Table table && table.kind() == RelationKind.TABLE
