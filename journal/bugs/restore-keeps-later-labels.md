@@ -10,7 +10,7 @@
 
 | fate | evidence | what a full restore does |
 |---|---|---|
-| stored | All its tables are there, and none was truncated since or is empty. | The label stays. |
+| stored | All its tables are there, and none has ever lost a row. | The label stays. |
 | lost | It came after the last change to every table that is left, so none can have its rows. | The label is freed, and a remark says so. |
 | unknown | Neither holds, or a producer's load no longer has a record. | It changes nothing, names the load, and asks for `--stored` or `--lost`. |
 
@@ -28,6 +28,6 @@ No rule can do without the operator. `CREATE TABLE aside AS TABLE fixes` and `CR
 **Test.** `RestoredLabelsTest`. `testLostLoadCanBeSentAgainBesideAnotherTable` and `testKnownProducerCatchesUpWithTheBackup` failed in release 0.4. Six cases in `faults/cases` now give a verdict, and none holds by a warning any more.
 
 **Cost.** Two reads of all labels in a restore, and after its commit one read of each producer and each bucket of labels. A script that restores 9,800 producers in 98 commits took five minutes on a loaded machine. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails, so its repetition may ask more.
-A restore into another cluster in use asks about that cluster's own loads whose tables are gone.
+A restore into another cluster in use asks about that cluster's own loads whose tables are gone. Loads into a kept table that has had any `UPDATE`, `DELETE` or `TRUNCATE` are asked about too. Asking only about emptied tables was tried first, but it missed rows that were moved from an inbox to a restored table while others stayed.
 
-**Left.** A load counts as stored while its table has any row, though a `DELETE` may have moved its rows to a restored table; `--lost` with its full label frees it. A producer that sends a load while the restore sets it back fails the restore with 40001, but in the moment between that check and the commit it keeps its number.
+**Left.** A producer that sends a load while the restore sets it back fails the restore with 40001, but in the moment between that check and the commit it keeps its number.

@@ -352,17 +352,18 @@ class RestoredLabelsTest extends RestoreFixture {
     assertThatThrownBy(() -> load("bulk")).hasFieldOrPropertyWithValue("SQLState", "23G01");
   }
 
-  @Test
-  void testLoadThatPassedThroughAnEmptiedTableIsInQuestion() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE inbox", "DELETE FROM inbox WHERE n = 1"})
+  void testLoadThatMayHaveLeftItsTableIsInQuestion(String removal) throws Exception {
+    String label = "passed" + removal.length();
     sql.run("CREATE TABLE fixes (n int)");
     trip.backUp(backup);
-    sql.run("CREATE TABLE inbox (n int)");
-    load("passed", "inbox");
-    sql.run("INSERT INTO fixes TABLE inbox; TRUNCATE inbox");
-    load("waiting", "inbox");
-    sql.run("DROP TABLE fixes");
+    sql.run("CREATE TABLE inbox AS SELECT 2 AS n");
+    load(label, "inbox");
+    sql.run("INSERT INTO fixes TABLE inbox; " + removal);
+    sql.run("INSERT INTO inbox VALUES (3); DROP TABLE fixes");
 
-    assertAsks("passed");
+    assertAsks(label);
   }
 
   @Test
