@@ -13,5 +13,13 @@ A dependency in the catalog lost: tables could then depend on each other in circ
 
 **Cost.** Each `DROP` looks through the rules of all tables.
 
-**Left.** A rule that an earlier release stored keeps its name until it is stated again, since that name meant what each writer's search path said. So does one that names a temporary table from a lasting one, and a restored one that names a later view or closes a circle of tables.
+**Three later fixes.**
+
+- A restore ends its definitions with `system.bind_restored`, since a rule may name a view over its own table, or close a circle of tables. No order of the dump can serve those.
+- A lasting table's rule that names a temporary table gets 0A000, as one that names a temporary sequence does. PostgreSQL drops such a rule when the session ends. Doing so here lost, because a crashed gateway's tables live for an hour, and a backup would have to leave the rule out.
+- A coordinator binds the names that release 0.3 stored when it starts, in one commit, and makes none if there are no such names. A step of the migration would have missed the directories that 0.4 has upgraded already. The author's search path is unknown, so a bare name is bound if it means one relation in the table's schema and public or, failing that, one in all schemas.
+
+`RestoredBindingsTest.testRestoredDefaultsAreBoundToAViewAndInACircle` and two tests of `RuleConstantsTest` failed without these.
+
+**Left.** A name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. `system.restore_table` of a version from before the upgrade brings the name back until a coordinator next starts.
 A `DROP` that commits beside the making of such a rule leaves it a number that means no table.

@@ -15,3 +15,5 @@ The rights of the snapshot's day alone would undo a later `REVOKE`. Those of the
 **Test.** `RestoreBesideOthersTest.testSnapshotBringsTheRightsThatHeldBothThenAndAtTheBackup` failed without the fix. `RandomWaysBackTest` now demands of a snapshot all that it demands of a whole restore.
 
 **Cost.** An old snapshot of a cluster in use will mostly come back closed. A role that became a `reader` later still reads its tables without row security, as it would those of any old backup.
+
+**A later grant option.** Grants were compared with their options, so `WITH GRANT OPTION` after the snapshot dropped a plain grant, and on a schema it closed every table. A grant now keeps what both days gave (`AccessControlList.common`). `testSnapshotGivesAGrantOptionOnlyIfItHeldOnBothDays` failed without that.

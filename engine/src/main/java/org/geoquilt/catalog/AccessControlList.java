@@ -1,11 +1,11 @@
 package org.geoquilt.catalog;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The effects of GRANT and REVOKE on a list of grants, by PostgreSQL's rules. */
 public final class AccessControlList {

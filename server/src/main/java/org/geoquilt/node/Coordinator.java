@@ -1,26 +1,26 @@
 package org.geoquilt.node;
 
-import org.geoquilt.session.system.RuleConstants;
-import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.catalog.Namespace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.controller.CoordinatorHealth;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.HistoryNotes;
+import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.ClusterMetrics;
 import org.geoquilt.security.ScramVerifier;
+import org.geoquilt.session.system.RuleConstants;
 
 /**
  * A node that keeps a copy of the catalog, and stands for election as the controller. It runs no

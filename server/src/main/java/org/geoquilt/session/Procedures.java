@@ -1,6 +1,5 @@
 package org.geoquilt.session;
 
-import org.geoquilt.session.system.RuleConstants;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
@@ -31,6 +30,7 @@ import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.system.AuditView;
+import org.geoquilt.session.system.RuleConstants;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;

@@ -1,7 +1,6 @@
 package org.geoquilt.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
@@ -234,13 +232,26 @@ class RestoreBesideOthersTest extends RestoreFixture {
   }
 
   @Test
-  @KnownBug(name = "renamed-table-keeps-a-restore-out", failsWith = "already exists")
   void testTableComesBackBesideItsRenamedSelf() throws Exception {
-    sql.run("CREATE TABLE t (id serial)");
+    sql.run(
+        """
+        CREATE SCHEMA "A b"; SET search_path = "A b", public;
+        CREATE TABLE t (id serial PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY, geom geometry);
+        CREATE INDEX ON t USING gist (geom); CREATE UNIQUE INDEX once ON t (n);
+        GRANT USAGE ON SEQUENCE t_id_seq TO PUBLIC; INSERT INTO t DEFAULT VALUES""");
     trip.backUp(backup);
-    sql.run("ALTER TABLE t RENAME TO spoilt");
+    sql.run("ALTER TABLE t RENAME TO spoilt; INSERT INTO spoilt DEFAULT VALUES");
+    List<String> remarks = restore(null, "A b.t");
 
-    assertThatCode(() -> restore(null, "t")).doesNotThrowAnyException();
+    assertThat(remarks).hasSize(2).anyMatch(remark -> remark.contains("called t_id_seq1"));
+    assertThat(sql.run("INSERT INTO t DEFAULT VALUES RETURNING id, n")).containsExactly("2|2");
+    assertThat(sql.run("INSERT INTO spoilt DEFAULT VALUES RETURNING id, n")).containsExactly("3|3");
+    assertThat(sql.run("SELECT currval('t_id_seq'), currval('t_id_seq1')")).containsExactly("3|2");
+    assertThat(sql.run("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"))
+        .containsExactly("3");
+    assertThat(sql.run("SELECT has_sequence_privilege('public', 't_id_seq1', 'USAGE')"))
+        .containsExactly("t");
+    sql.run("RESET search_path");
   }
 
   @Test

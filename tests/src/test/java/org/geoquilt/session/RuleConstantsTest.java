@@ -3,6 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import org.geoquilt.data.format.ListedName;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -100,11 +101,12 @@ class RuleConstantsTest extends RightsFixture {
         sql.run(
             """
             CREATE SCHEMA birds; CREATE SCHEMA far;
-            CALL system.define('table', 'birds.notes', $$CREATE TABLE birds.notes (
+            CALL system.define('table', '%s', $$CREATE TABLE birds.notes (
               a oid DEFAULT 'plots'::regclass, b oid DEFAULT 'zones'::regclass,
               c oid DEFAULT 'far.plots'::regclass, d oid DEFAULT 'twins'::regclass)$$);
             CREATE TABLE birds.plots (); CREATE TABLE far.plots (); CREATE TABLE far.zones ();
-            CREATE TABLE birds.twins (); CREATE TABLE twins ()""");
+            CREATE TABLE birds.twins (); CREATE TABLE twins ()"""
+                .formatted(new ListedName("birds", "notes").text()));
       }
       own.kill("coordinator-1");
       own.start("coordinator-1");

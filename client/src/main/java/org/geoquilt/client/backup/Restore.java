@@ -108,8 +108,11 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
                         && !omitted.contains(each.name()))
             .toList();
 
+    TakenSequenceNames sequenceNames = new TakenSequenceNames(connection, before, relations);
+
     connection.setAutoCommit(false);
     // A trial, so that a name that is taken changes nothing at all.
+    sequenceNames.borrow();
     defineRelations(relations);
     connection.rollback();
 
@@ -132,7 +135,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         filesOf(manifest, directory).stream()
             .filter(each -> !omitted.contains(each.table()))
             .toList();
-    List<String> said = defineAndFill(relations, tables);
+    List<String> said = defineAndFill(relations, tables, sequenceNames);
     if (selection.snapshot().isPresent()) {
       UnusedSequences.movePastRows(connection, Lists.transform(tables, RowFiles::table));
     }
@@ -140,6 +143,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     said.addAll(ofSchemas.remarks());
     said.addAll(brokenViews(relations));
     said.addAll(bindings.closeMisbound(connection, manifest, selection.snapshot().isPresent()));
+    said.addAll(sequenceNames.giveBack());
     if (isFull) {
       said.addAll(LaterLoads.decide(connection, manifest.labels(), verdicts).apply(connection));
     }
@@ -170,13 +174,15 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
    * Returns remarks. The rows of a materialised view may not fit the types that this release gives
    * its query. Then all begins again with a table in its place, so such views are filled first.
    */
-  private List<String> defineAndFill(List<Manifest.Definition> relations, List<RowFiles> tables)
+  private List<String> defineAndFill(
+      List<Manifest.Definition> relations, List<RowFiles> tables, TakenSequenceNames sequenceNames)
       throws IOException, SQLException {
     Map<String, Manifest.Definition> untyped = new HashMap<>();
     relations.stream()
         .filter(Restore::isUntypedView)
         .forEach(view -> untyped.put(view.name(), view));
     connection.clearWarnings();
+    sequenceNames.borrow();
     List<String> said = new ArrayList<>(defineRelations(relations));
     try (Statement binding = connection.createStatement()) {
       binding.execute("CALL system.bind_restored()");
@@ -198,7 +204,8 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
                 relations.stream()
                     .map(each -> each.equals(view) ? asTableOfTexts(view) : each)
                     .toList(),
-                tables);
+                tables,
+                sequenceNames);
         again.add("Made a table of texts, as its query now has other types: " + view.sql());
         return again;
       }

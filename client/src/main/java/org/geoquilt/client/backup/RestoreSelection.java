@@ -24,6 +24,9 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
 
   static final Set<String> RELATIONS = Set.of("table", "view", "broken view");
 
+  private static final Pattern IDENTITY =
+      Pattern.compile("\\(SEQUENCE NAME ((?:\"[^\"]*+\"\\.?)++)\\)");
+
   /** Returns the backup itself, or its named snapshot. */
   Manifest versionIn(Manifest backup) {
     Manifest whole = snapshot.isEmpty() ? backup : backup.namedSnapshots().get(snapshot.get());
@@ -165,7 +168,12 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
     return use != null && Pattern.compile(use, Pattern.CASE_INSENSITIVE).matcher(sql).find();
   }
 
-  private static boolean isOwnership(Manifest.Definition ofSequence) {
+  /** Returns the sequences of a table's identity columns, as a dump writes them. */
+  static List<String> identitySequencesOf(Manifest.Definition table) {
+    return IDENTITY.matcher(table.sql()).results().map(found -> found.group(1)).toList();
+  }
+
+  static boolean isOwnership(Manifest.Definition ofSequence) {
     return ofSequence.sql().startsWith("ALTER SEQUENCE");
   }
 

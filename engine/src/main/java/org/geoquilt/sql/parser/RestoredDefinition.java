@@ -64,6 +64,7 @@ record RestoredDefinition(String kind, String name) {
       case Statement.CreateSchema _,
           Statement.CreateSequence _,
           Statement.CreateFunction _,
+          Statement.CreateIndex _,
           Statement.ChangeRights(_, RightsChange.RelationOwner _) ->
           new Statement.RestoreDefinition((Statement.Definition) statement);
       default -> statement;

@@ -1,8 +1,8 @@
 package org.geoquilt.sql.planner;
 
 import com.google.common.collect.Maps;
-import java.util.Collections;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;

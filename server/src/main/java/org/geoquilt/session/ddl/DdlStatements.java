@@ -158,6 +158,8 @@ public final class DdlStatements {
         create(load, names.withIndexesNamed(load, numbered, true));
         yield new StatementResult.Done("CREATE TABLE");
       }
+      case Statement.RestoreDefinition(Statement.CreateIndex index) ->
+          new IndexStatements(context, names).restore(index);
       case Statement.RestoreDefinition(var definition) -> define(definition);
       case Statement.RestorePosition position -> sequences.restore(position);
       case Statement.RestoreOwner owner -> sequences.restore(owner);

@@ -21,11 +21,21 @@ record IndexStatements(StatementContext context, RelationNames names) {
   private static final int MAX_COLUMNS = 32;
 
   StatementResult create(Statement.CreateIndex create) {
+    return create(create, false);
+  }
+
+  /** An index from a backup gets a number if its name is taken, as by its renamed table's. */
+  StatementResult restore(Statement.CreateIndex create) {
+    return create(create, true);
+  }
+
+  private StatementResult create(Statement.CreateIndex create, boolean renumbers) {
     Load load = context.transaction().load("CREATE INDEX");
     Table table = context.table(create.table());
     TableRule.Indexed index = create.index();
     requireIndexable(table, index);
-    if (index.name().isEmpty()
+    if (renumbers
+        || index.name().isEmpty()
         || names.isFree(
             context.snapshot().namespace().schemaOf(table), index.name(), create.ifNotExists())) {
       Table indexed = table.withRules(PlanBuilder.concat(table.rules(), List.of(index)));
@@ -33,7 +43,7 @@ record IndexStatements(StatementContext context, RelationNames names) {
 
         context.transaction().guards().noteAlterationOf(table.id());
       }
-      store(load, index, names.withIndexesNamed(load, indexed, false));
+      store(load, index, names.withIndexesNamed(load, indexed, renumbers));
     }
     return new StatementResult.Done("CREATE INDEX");
   }

@@ -61,7 +61,7 @@ public record LoadFatesView(Catalog catalog, AccessControl access, TableName sys
           .table(oid)
           .filter(
               table ->
-load.rows() == 0 || table.committed().count() == table.committed().everAdded())
+                  load.rows() == 0 || table.committed().count() == table.committed().everAdded())
           .isPresent();
     }
   }

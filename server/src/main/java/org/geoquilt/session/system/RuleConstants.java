@@ -1,7 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.error.SqlException;
-import org.geoquilt.catalog.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Oids;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.RegclassLiterals;
