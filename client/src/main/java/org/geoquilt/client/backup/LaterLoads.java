@@ -89,7 +89,11 @@ final class LaterLoads {
             connection,
             "SELECT label, fate, producer IS NULL, coalesce(user_name, ''), as_of FROM system.load_fates")) {
       String label = row.getFirst();
-      Fate fate = Fate.valueOf(row.get(1).toUpperCase(Locale.ROOT));
+      Fate fate = switch (row.get(1)) {
+ case "stored" -> Fate.STORED;
+ case "lost" -> Fate.LOST;
+ default -> Fate.UNKNOWN;
+};
       if (row.get(2).startsWith("t")) {
         labels.put(label, fate);
       } else {
