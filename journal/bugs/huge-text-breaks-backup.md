@@ -23,7 +23,7 @@ With a worker's heap of 1 GiB, a text of 140 MiB from release 0.3 was then backe
 **Fix.** A task's result no longer reads a stored value of more than a sixteenth of the heap. `StoredColumn` puts an `UnreadValue` in its place, whose bytes go from the segment to the caller in replies of 1 MiB. `BatchAssembler` joins them, and the receiver decodes the stored form, so this works for every type. The gateway needs room for the row, as it did when it stored it.
 Pieces as rows of a special scan lost, because only backups would have gained, and the gateway would have had to ask twice.
 
-**Test.** The cases `huge-row-of-0.3-stops-a-backup` and `row-of-0.3-exceeds-the-heap` need release 0.3, and fail with release 0.4. `SegmentFileTest` and `BatchAssemblerTest` cover the parts. On a worker of 256 MiB, a text of 300 MiB was backed up in 11 s and restored in 18 s.
+**Test.** The cases `huge-row-of-0.3-stops-a-backup` and `row-of-0.3-exceeds-the-heap` need release 0.3, and fail with release 0.4. `LongValuesTest` and `BatchAssemblerTest` cover the parts. On a worker of 256 MiB, a text of 300 MiB was backed up in 11 s and restored in 18 s.
 
 **Cost.** Each stored column of a result is asked for its total length. Rows are looked at only if that is over the limit.
 

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -89,11 +88,12 @@ final class LaterLoads {
             connection,
             "SELECT label, fate, producer IS NULL, coalesce(user_name, ''), as_of FROM system.load_fates")) {
       String label = row.getFirst();
-      Fate fate = switch (row.get(1)) {
- case "stored" -> Fate.STORED;
- case "lost" -> Fate.LOST;
- default -> Fate.UNKNOWN;
-};
+      Fate fate =
+          switch (row.get(1)) {
+            case "stored" -> Fate.STORED;
+            case "lost" -> Fate.LOST;
+            default -> Fate.UNKNOWN;
+          };
       if (row.get(2).startsWith("t")) {
         labels.put(label, fate);
       } else {
