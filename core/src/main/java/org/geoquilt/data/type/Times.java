@@ -10,6 +10,9 @@ import java.time.zone.ZoneRules;
 import java.util.Locale;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import com.google.common.base.Ascii;
+import java.util.stream.Collectors;
+import java.util.Map;
 
 /** Converts between the numbers that hold dates and timestamps and Java's calendar. */
 public final class Times {
@@ -90,17 +93,23 @@ public final class Times {
       case "CST", "MDT" -> ZoneOffset.ofHours(-6);
       case "MST", "PDT" -> ZoneOffset.ofHours(-7);
       case "PST" -> ZoneOffset.ofHours(-8);
-      default ->
-          ZoneId.getAvailableZoneIds().stream()
-              .filter(id -> id.contains("/") && id.equalsIgnoreCase(name))
-              .findAny()
-              .map(ZoneId::of)
-              .orElseThrow(
-                  () ->
-                      new SqlException(
-                          SqlState.INVALID_PARAMETER_VALUE,
-                          "time zone \"" + name + "\" not recognized"));
+      default -> {
+        String id = RegionNames.BY_UPPER_CASE.get(Ascii.toUpperCase(name));
+        if (id == null) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
+        }
+        yield ZoneId.of(id);
+      }
     };
+  }
+
+  /** This is loaded when it is first needed. */
+  private static final class RegionNames {
+    static final Map<String, String> BY_UPPER_CASE =
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(id -> id.contains("/"))
+            .collect(Collectors.toUnmodifiableMap(Ascii::toUpperCase, id -> id));
   }
 
   public static SqlException outOfRange(String what) {

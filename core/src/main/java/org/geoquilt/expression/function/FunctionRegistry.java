@@ -14,6 +14,8 @@ import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * The function registry, as in {@code pg_proc}: functions and operators, by name and parameter
@@ -122,6 +124,20 @@ public final class FunctionRegistry {
       compiles(
           result,
           (call, arguments) -> BoxedCall.strict(call, arguments, bodies.get(), kernels.of(call)));
+    }
+
+    /**
+     * As {@link #returns}, for a function with a text argument that is usually a constant, such as
+     * a template or a zone's name. That text is parsed only when it differs from the last row's.
+     */
+    public <T> void parses(
+        Type result, int argument, Function<String, T> parser, BiFunction<Arguments, T, Object> body) {
+      remembers(
+          result,
+          () -> {
+            LastValueCache<String, T> parsed = new LastValueCache<>(parser);
+            return row -> body.apply(row, parsed.of(row.text(argument)));
+          });
     }
 
     /** As {@link #returns}, with a loop of its own. */

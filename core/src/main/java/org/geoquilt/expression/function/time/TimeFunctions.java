@@ -66,8 +66,7 @@ public final class TimeFunctions {
       registry.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
       registry
           .define("to_char", type, TEXT)
-          .returns(
-              TEXT, row -> TimeTemplate.print(row.integer(0), row.text(1), type == TIMESTAMPTZ));
+          .parses(TEXT, 1, TimeTemplate::of, (row, template) -> template.print(row.integer(0), type == TIMESTAMPTZ));
     }
     for (Type type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       registry
@@ -88,17 +87,17 @@ public final class TimeFunctions {
             TIMESTAMP, row -> add(Times.timestamp(row.integer(0), 0), row.interval(1).negated()));
     registry
         .define("timezone", TEXT, TIMESTAMP)
-        .returns(TIMESTAMPTZ, row -> Times.instant(row.integer(1), Times.zone(row.text(0))));
+        .parses(TIMESTAMPTZ, 0, Times::zone, (row, zone) -> Times.instant(row.integer(1), zone));
     registry
         .define("timezone", TEXT, TIMESTAMPTZ)
-        .returns(TIMESTAMP, row -> wallClock(row.integer(1), Times.zone(row.text(0))));
+        .parses(TIMESTAMP, 0, Times::zone, (row, zone) -> wallClock(row.integer(1), zone));
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
-        .returns(
-            TIMESTAMPTZ,
-            row ->
+        .parses(
+            TIMESTAMPTZ, 2, Times::zone,
+            (row, zone) ->
                 SessionZone.during(
-                    Times.zone(row.text(2)),
+                    zone,
                     () -> TimeFields.truncateInstant(row.text(0), row.integer(1))));
     defineTimeOfDay(registry);
     defineIntervals(registry);
@@ -179,16 +178,16 @@ public final class TimeFunctions {
         .returns(TIMESTAMPTZ, row -> Times.timestamp(0, micros(row.real(0))));
     registry
         .define("to_timestamp", TEXT, TEXT)
-        .returns(
-            TIMESTAMPTZ,
-            row -> SessionZone.instant(TimeTemplateParser.parse(row.text(0), row.text(1))));
+        .parses(
+            TIMESTAMPTZ, 1, TimeTemplate::of,
+            (row, template) -> SessionZone.instant(TimeTemplateParser.parse(row.text(0), template)));
     registry
         .define("to_date", TEXT, TEXT)
-        .returns(
-            DATE,
-            row ->
+        .parses(
+            DATE, 1, TimeTemplate::of,
+            (row, template) ->
                 Math.floorDiv(
-                    TimeTemplateParser.parse(row.text(0), row.text(1)), Times.MICROS_PER_DAY));
+                    TimeTemplateParser.parse(row.text(0), template), Times.MICROS_PER_DAY));
     for (Type type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
       registry
           .define("to_char", type, TEXT)

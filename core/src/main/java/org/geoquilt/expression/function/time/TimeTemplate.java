@@ -15,7 +15,7 @@ import org.geoquilt.error.SqlException;
 /**
  * The templates of {@code to_char} for times. {@link TimeTemplateParser} reads by the same ones.
  */
-final class TimeTemplate {
+record TimeTemplate(String written, List<TimeTemplate.Token> tokens) {
   /** Every keyword that PostgreSQL knows, longest first, so that none passes for literal text. */
   private static final String KEYS =
       "Y,YYY|SSSSS?|MONTH|HH24|HH12|YYYY|IYYY|IDDD|[AP]\\.M\\.|A\\.D\\.|B\\.C\\.|YYY|IYY|MON|DAY|DDD|TZH|TZM"
@@ -47,9 +47,7 @@ final class TimeTemplate {
   /** One character that stands for itself. */
   record Verbatim(int character, boolean quoted) implements Token {}
 
-  private TimeTemplate() {}
-
-  static List<Token> tokens(String template) {
+  static TimeTemplate of(String template) {
     List<Token> tokens = new ArrayList<>();
     for (Matcher token = TOKEN.matcher(template); token.find(); ) {
       String prefix = token.group("prefix");
@@ -66,14 +64,14 @@ final class TimeTemplate {
         tokens.add(new Verbatim(token.group("literal").codePointAt(0), false));
       }
     }
-    return tokens;
+    return new TimeTemplate(template, tokens);
   }
 
-  static String print(long timestamp, String template, boolean zoned) {
+  String print(long timestamp, boolean zoned) {
     LocalDateTime time = Times.calendar(zoned ? SessionZone.wallClock(timestamp) : timestamp);
     int offset = zoned ? SessionZone.offsetSeconds(timestamp) : 0;
     StringBuilder out = new StringBuilder();
-    for (Token token : tokens(template)) {
+    for (Token token : tokens) {
       switch (token) {
         case Verbatim verbatim -> out.appendCodePoint(verbatim.character());
         case Keyword field when field.key().equals("TZ") -> {
@@ -89,7 +87,7 @@ final class TimeTemplate {
         }
       }
     }
-    return template.isEmpty() ? null : out.toString();
+    return written.isEmpty() ? null : out.toString();
   }
 
   /** Null if the keyword stands for a number. */

@@ -25,24 +25,24 @@ final class TimeTemplateParser {
   private static final Pattern NUMBER = Pattern.compile("[+-]?[0-9]+");
 
   private final String text;
-  private final String template;
+  private final TimeTemplate template;
   private final Map<String, Integer> fields = new HashMap<>();
   private int at;
 
   /** How many more characters have been skipped since the last field than the template has. */
   private int surplus;
 
-  private TimeTemplateParser(String text, String template) {
+  private TimeTemplateParser(String text, TimeTemplate template) {
     this.text = text;
     this.template = template;
   }
 
-  static long parse(String text, String template) {
+  static long parse(String text, TimeTemplate template) {
     return new TimeTemplateParser(text, template).timestamp();
   }
 
   private long timestamp() {
-    List<Token> tokens = TimeTemplate.tokens(template);
+    List<Token> tokens = template.tokens();
     for (int i = 0; i < tokens.size() && at < text.length(); i++) {
       if (i == 0 || tokens.get(i) instanceof Keyword) {
         skipSpace();
@@ -154,6 +154,6 @@ final class TimeTemplateParser {
 
   private SqlException mismatch() {
     return new SqlException(
-        SqlState.INVALID_DATETIME_FORMAT, "\"" + text + "\" does not match \"" + template + "\"");
+        SqlState.INVALID_DATETIME_FORMAT, "\"" + text + "\" does not match \"" + template.written() + "\"");
   }
 }
