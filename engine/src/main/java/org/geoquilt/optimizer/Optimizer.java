@@ -12,6 +12,7 @@ import org.geoquilt.optimizer.adaptive.EagerErrors;
 import org.geoquilt.optimizer.adaptive.LongEdgeBroadcast;
 import org.geoquilt.optimizer.adaptive.SridResolution;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.cost.NestedLoops;
 import org.geoquilt.optimizer.distribution.ExchangePlanner;
 import org.geoquilt.optimizer.distribution.LocalKeyCounts;
 import org.geoquilt.optimizer.distribution.PartitionPruning;
@@ -21,15 +22,19 @@ import org.geoquilt.optimizer.joinorder.JoinReorderer;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.CoordinateWindow;
 import org.geoquilt.optimizer.rule.DisjunctionFilters;
+import org.geoquilt.optimizer.rule.DisjunctiveJoins;
 import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
 import org.geoquilt.optimizer.rule.JoinedValuesFilter;
+import org.geoquilt.optimizer.rule.LateProjection;
+import org.geoquilt.optimizer.rule.NearestJoinPushdown;
 import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.SemiJoinPushdown;
 import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
+import org.geoquilt.optimizer.rule.TruthTests;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.scan.LookupPlans;
@@ -58,16 +63,17 @@ public final class Optimizer {
     Snapshot snapshot = Concealment.forPlanning(logical, stored);
     LocalKeyCounts keyCounts = new LocalKeyCounts(snapshot, uniqueness);
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
+    Plan simple = NearestJoinPushdown.apply(PredicatePushdown.apply(TruthTests.apply(logical)));
     Plan pushed =
         new CoordinateWindow(estimates)
             .rewrite(
                 JoinedValuesFilter.apply(
-                    TransitiveFilters.apply(
-                        DisjunctionFilters.apply(PredicatePushdown.apply(logical)))));
+                    TransitiveFilters.apply(DisjunctionFilters.apply(simple))));
+    Plan searched =
+        new NearestRows(estimates).rewrite(new SubqueryZones(estimates).rewrite(pushed));
+    Plan late = new LateProjection(estimates).rewrite(searched);
     Plan filtered =
-        new ImpliedConditions(estimates)
-            .rewrite(
-                new NearestRows(estimates).rewrite(new SubqueryZones(estimates).rewrite(pushed)));
+        new ImpliedConditions(estimates).rewrite(new DisjunctiveJoins(estimates).rewrite(late));
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(SemiJoinPushdown.apply(filtered));
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     Plan divided =
@@ -82,6 +88,11 @@ public final class Optimizer {
   /** Whether a task's plan only finds a few rows by their ids. */
   public static boolean isPointLookup(Plan plan, Snapshot snapshot) {
     return LookupPlans.isLookup(plan, Concealment.forPlanning(plan, snapshot));
+  }
+
+  /** Whether what {@link #plan} returned compares all pairs of two large tables. */
+  public static boolean comparesAllPairs(Plan plan, Snapshot snapshot) {
+    return new NestedLoops(new CardinalityEstimator(snapshot)).hasLargeOne(plan);
   }
 
   /** The lines of EXPLAIN, for what {@link #plan} returned. */

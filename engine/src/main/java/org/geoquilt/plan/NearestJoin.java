@@ -33,6 +33,16 @@ public record NearestJoin(
         .toList();
   }
 
+  /** Returns the same search from other rows, with each of its expressions rewritten for them. */
+  public NearestJoin over(Plan probes, UnaryOperator<Expr> rewrite) {
+    List<TieBreak> ties =
+        tieBreaks.stream()
+            .map(tie -> new TieBreak(rewrite.apply(tie.value), tie.descending, tie.nullsFirst))
+            .toList();
+    return new NearestJoin(
+        kind, probes, right, rewrite.apply(condition), rewrite.apply(distance), ties, count);
+  }
+
   @Override
   public List<Type> types() {
     return Stream.concat(left.types().stream(), right.types().stream()).toList();

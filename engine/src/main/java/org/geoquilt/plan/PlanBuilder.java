@@ -196,20 +196,7 @@ public final class PlanBuilder {
           new Project(input, values.stream().map(rewrite).toList());
       case Join join ->
           new Join(join.kind(), join.left(), join.right(), rewrite.apply(join.condition()));
-      case NearestJoin join ->
-          new NearestJoin(
-              join.kind(),
-              join.left(),
-              join.right(),
-              rewrite.apply(join.condition()),
-              rewrite.apply(join.distance()),
-              join.tieBreaks().stream()
-                  .map(
-                      key ->
-                          new NearestJoin.TieBreak(
-                              rewrite.apply(key.value()), key.descending(), key.nullsFirst()))
-                  .toList(),
-              join.count());
+      case NearestJoin join -> join.over(join.left(), rewrite);
       default -> step;
     };
   }

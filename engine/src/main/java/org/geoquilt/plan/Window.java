@@ -28,6 +28,22 @@ public record Window(
     return Stream.of(SortKey.ascending(partition), order, tieBreaks).flatMap(List::stream).toList();
   }
 
+  /**
+   * Returns the same calls over wider rows, apart for each value of a key.
+   *
+   * @param start where this window's input begins among the columns of those rows
+   */
+  public Window within(Plan rows, List<Integer> key, int start) {
+    return new Window(
+        rows,
+        PlanBuilder.concat(key, PlanBuilder.shift(partition, start)),
+        PlanBuilder.shiftOrder(order, start),
+        PlanBuilder.shiftOrder(tieBreaks, start),
+        calls.stream()
+            .map(call -> call.withFunction(PlanBuilder.shift(call.function(), start)))
+            .toList());
+  }
+
   /** Whether peers are the very same in every column, so that it does not show which came first. */
   boolean hasEqualPeers() {
     return sortKeys().stream().map(SortKey::column).distinct().count() == input.types().size()

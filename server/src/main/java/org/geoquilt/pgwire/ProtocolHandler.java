@@ -283,6 +283,16 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   @Override
+  public void noticeAtOnce(Notice notice) {
+    writer.notice(notice);
+    try {
+      writer.flush();
+    } catch (IOException _) {
+      // The connection is broken, and the statement's next message will fail in the same way.
+    }
+  }
+
+  @Override
   public void prepare(Statement.Prepare statement) {
     extended.prepare(statement);
   }

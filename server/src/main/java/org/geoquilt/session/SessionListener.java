@@ -9,6 +9,11 @@ import org.geoquilt.sql.statement.Statement;
 public interface SessionListener {
   void notice(Notice notice);
 
+  /** Gives a notice that the client should see before its statement has ended. */
+  default void noticeAtOnce(Notice notice) {
+    notice(notice);
+  }
+
   default void prepare(Statement.Prepare statement) {
     throw SqlException.unsupported("PREPARE outside PostgreSQL's protocol");
   }

@@ -249,6 +249,7 @@ final class StatementRunner {
         memory,
         command.statement(),
         command.text(),
-        parameters);
+        parameters,
+        client::noticeAtOnce);
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.data.type;
 
+import com.google.common.base.Ascii;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -8,11 +9,10 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import com.google.common.base.Ascii;
-import java.util.stream.Collectors;
-import java.util.Map;
 
 /** Converts between the numbers that hold dates and timestamps and Java's calendar. */
 public final class Times {

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /**
  * The function registry, as in {@code pg_proc}: functions and operators, by name and parameter
@@ -131,7 +131,10 @@ public final class FunctionRegistry {
      * a template or a zone's name. That text is parsed only when it differs from the last row's.
      */
     public <T> void parses(
-        Type result, int argument, Function<String, T> parser, BiFunction<Arguments, T, Object> body) {
+        Type result,
+        int argument,
+        Function<String, T> parser,
+        BiFunction<Arguments, T, Object> body) {
       remembers(
           result,
           () -> {

@@ -75,7 +75,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
     join = new SpatialJoinOperator(plan.edge(), task);
     memory = task.context.memory().reserve("a nearest-neighbour join");
     order = new NearestOrder(plan);
-    byRadius = new RadiusSearch(plan, task, join, memory);
+    byRadius = new RadiusSearch(order, task, join, memory);
     geometry = ExpressionCompiler.compile(plan.edge().probe().geometry());
     metric = order.function.metric();
   }

@@ -28,6 +28,9 @@ final class NearestOrder {
   /** Whether probes at one place rank the side's rows alike. */
   final boolean dependsOnPlaceAlone;
 
+  /** Whether probes at one place, or without any, get the same neighbours if they get some. */
+  final boolean treatsProbesAlike;
+
   /** What a probe must satisfy to have any neighbour. */
   final Evaluator ofProbe;
 
@@ -59,6 +62,7 @@ final class NearestOrder {
                 PlanBuilder.extract(
                     conditions,
                     each -> Determinism.canPushTo(probe, each) && !Expressions.mayFail(each))));
+    treatsProbesAlike = dependsOnPlaceAlone && !PlanBuilder.inputs(conditions).intersects(probe);
     ofPair = conditions.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(conditions));
   }
 

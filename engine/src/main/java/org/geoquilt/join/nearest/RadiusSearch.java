@@ -1,8 +1,10 @@
 package org.geoquilt.join.nearest;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
@@ -38,17 +40,27 @@ final class RadiusSearch {
   private static final double GROWTH = 3;
   private static final double HALF_WAY_ROUND = 21e6;
 
+  /** No more neighbours than these are kept from one batch to the next. */
+  private static final int MOST_SHARED = 4096;
+
   private final NearestSearch plan;
   private final JoinContext task;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
   private final Projection keys;
   private final Evaluator condition;
+  private final Evaluator geometry;
+  private final boolean sharesAnswerOfNull;
+
+  /** The neighbours of every probe without a shape, once the first of those has found them. */
+  private List<Object[]> ofNull;
 
   /** The join follows the plan's edge. */
   RadiusSearch(
-      NearestSearch plan, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
-    this.plan = plan;
+      NearestOrder order, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
+    plan = order.plan;
+    sharesAnswerOfNull = order.treatsProbesAlike && plan.count() <= MOST_SHARED;
+    geometry = ExpressionCompiler.compile(plan.edge().probe().geometry());
     this.task = task;
     this.join = join;
     this.memory = memory;
@@ -66,12 +78,16 @@ final class RadiusSearch {
     NearestHeaps best = new NearestHeaps(plan, batch.size(), memory);
     if (plan.bounded()) {
       searchWithin(batch, RowNumbers.range(0, batch.size()), 0, best);
-      return output(batch, best);
+      return output(batch, best::of);
     }
-    int[] pending = IntStream.range(0, batch.size()).filter(hopeless.negate()).toArray();
+    Vector shapes = geometry.evaluate(batch);
+    IntPredicate shares = row -> sharesAnswerOfNull && shapes.isNull(row);
+    int[] scout =
+        IntStream.range(0, batch.size()).filter(shares).limit(ofNull == null ? 1 : 0).toArray();
+    int[] pending = IntStream.range(0, batch.size()).filter(hopeless.or(shares).negate()).toArray();
     if (!join.side().extent().isEmpty()) {
       Metric metric = DistanceFunction.of(plan.keys().getFirst()).metric();
-      double farthest = metric.isGeodesic() ? HALF_WAY_ROUND : farthestOnPlane(batch);
+      double farthest = metric.isGeodesic() ? HALF_WAY_ROUND : farthestOnPlane(shapes);
       double radius = Math.max(metric.greatestDistance(first), farthest * 1e-9);
       for (boolean more = true; more && pending.length > 0; radius *= GROWTH) {
         searchWithin(batch, pending, radius, best);
@@ -80,12 +96,15 @@ final class RadiusSearch {
       }
     }
     int[] wanting =
-        IntStream.concat(Arrays.stream(pending), IntStream.range(0, batch.size()).filter(hopeless))
-            .toArray();
+        Ints.concat(
+            pending,
+            scout,
+            IntStream.range(0, batch.size()).filter(hopeless.and(shares.negate())).toArray());
     if (wanting.length > 0) {
       compareWithAll(probes(batch, wanting, 0), best);
     }
-    return output(batch, best);
+    ofNull = scout.length > 0 ? best.of(scout[0]) : ofNull;
+    return output(batch, row -> shares.test(row) ? ofNull : best.of(row));
   }
 
   private void searchWithin(Batch batch, int[] rows, double radius, NearestHeaps best) {
@@ -103,11 +122,10 @@ final class RadiusSearch {
   }
 
   /** Holds every neighbour of every row. It need not be exact: it only ends the search. */
-  private double farthestOnPlane(Batch batch) {
-    Vector geometry = ExpressionCompiler.compile(plan.edge().probe().geometry()).evaluate(batch);
+  private double farthestOnPlane(Vector shapes) {
     Box all = join.side().extent();
-    for (int row = 0; row < batch.size(); row++) {
-      Box box = geometry.isNull(row) ? Box.EMPTY : Box.of((Geometry) geometry.get(row));
+    for (int row = 0; row < shapes.size(); row++) {
+      Box box = shapes.isNull(row) ? Box.EMPTY : Box.of((Geometry) shapes.get(row));
       all = Double.isFinite(box.margin()) ? all.union(box) : all;
     }
     return all.margin();
@@ -137,12 +155,12 @@ final class RadiusSearch {
     }
   }
 
-  private Batch output(Batch batch, NearestHeaps best) {
+  private Batch output(Batch batch, IntFunction<List<Object[]>> best) {
     List<Type> types = plan.edge().side().types();
     List<Integer> rows = new ArrayList<>();
     List<Object[]> neighbours = new ArrayList<>();
     for (int row = 0; row < batch.size(); row++) {
-      neighbours.addAll(best.of(row));
+      neighbours.addAll(best.apply(row));
       if (neighbours.size() == rows.size() && plan.kind() == JoinKind.LEFT) {
         neighbours.add(new Object[types.size()]);
       }

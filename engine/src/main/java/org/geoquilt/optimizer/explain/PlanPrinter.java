@@ -15,6 +15,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.cost.NestedLoops;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.DistributedPlan;
@@ -140,6 +142,9 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
                   layout.tiles().size(),
                   dynamic ? ", before dynamic pruning" : ""),
           moves);
+    }
+    if (new NestedLoops(new CardinalityEstimator(snapshot)).isOne(plan)) {
+      return List.of("Strategy: compares every pair");
     }
     return plan instanceof Scan scan
         ? condition("Filter", scan.filter(), columns(scan, names))

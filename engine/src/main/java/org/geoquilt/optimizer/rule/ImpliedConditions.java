@@ -30,15 +30,13 @@ import org.geoquilt.plan.Union;
  * Predicate inference: gives a join whose condition cannot be searched by a weaker one that can.
  */
 public record ImpliedConditions(CardinalityEstimator estimates) {
-  /** More than a sum of reals is rounded by. */
-  private static final Expr ROUNDING = new Expr.Constant(1.0001, Type.DOUBLE);
-
-  private static final Expr HUGE = new Expr.Constant(1e300, Type.DOUBLE);
-
   public Plan rewrite(Plan plan) {
     Plan rewritten = new TransitiveZones(estimates).rewrite(plan).mapInputs(this::rewrite);
     if (rewritten instanceof NearestJoin nearest) {
       return new ZonedNearestJoin(estimates).rewrite(nearest);
+    }
+    if (rewritten instanceof Scan scan) {
+      return withDistanceWindows(scan);
     }
     if (!(rewritten instanceof Join join)) {
       return rewritten;
@@ -60,7 +58,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
         continue;
       }
       if (condition instanceof Expr.Call(String function, List<Expr> shapes, _)
-          && (function.equals("st_equals") || function.equals("~="))) {
+          && isSameness(function)) {
         boolean ofBoxes = function.equals("~=");
         // Equal shapes meet, and so do equal boxes, unless both are empty.
         if (eitherIsNeverEmpty(join, shapes)) {
@@ -79,6 +77,26 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     }
     branches.add(new Join(join.kind(), join.left(), join.right(), Expr.and(conditions)));
     return branches.size() == 1 ? branches.getFirst() : new Union(branches);
+  }
+
+  /** Adds the bounds on the distance from a constant shape that the scan's terms imply. */
+  private static Plan withDistanceWindows(Scan scan) {
+    List<Expr> terms = new ArrayList<>(scan.filter().conjuncts());
+    for (Expr term : scan.filter().conjuncts()) {
+      if (term instanceof Expr.Call call && SpatialCondition.of(call).isEmpty()) {
+        DistanceBounds.impliedBy(call).filter(ImpliedConditions::isWindow).ifPresent(terms::add);
+      }
+    }
+    return new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(terms));
+  }
+
+  private static boolean isWindow(Expr bound) {
+    return SpatialCondition.of(bound).stream()
+        .anyMatch(
+            spatial ->
+                spatial.probe() instanceof Expr.Input
+                    && spatial.side() instanceof Expr.Constant
+                    && spatial.distance() instanceof Expr.Constant);
   }
 
   /**
@@ -103,7 +121,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       if (spatial.reach() == Reach.INTERSECTION) {
         return new BoxSearch(shapes, Expressions.call("&&", shapes));
       } else if (spatial.reach() == Reach.PLANAR && probeGivesDistance(join, spatial)) {
-        Expr widened = Expressions.call("st_expand", spatial.probe(), atLeast(spatial.distance()));
+        Expr widened =
+            Expressions.call(
+                "st_expand", spatial.probe(), DistanceBounds.atLeast(spatial.distance()));
         return new BoxSearch(shapes, Expressions.call("&&", widened, spatial.side()));
       }
     }
@@ -151,14 +171,24 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
         || columns.nextSetBit(0) >= width;
   }
 
-  /** A little more than a distance. Every number is less than NaN, so that is infinite. */
-  private static Expr atLeast(Expr distance) {
-    return Expressions.call(
-        "case",
-        Expressions.call("<", distance, HUGE),
-        Expressions.call("*", distance, ROUNDING),
-        Expressions.call(">=", distance, HUGE),
-        new Expr.Constant(Double.POSITIVE_INFINITY, Type.DOUBLE));
+  /** Whether some term of the condition lets one side of the join search the other by place. */
+  boolean canSearchBy(Join join, Expr condition) {
+    BitSet left = PlanBuilder.range(0, PlanBuilder.width(join.left()));
+    BitSet right =
+        PlanBuilder.range(left.length(), left.length() + PlanBuilder.width(join.right()));
+    List<Expr> terms = new ArrayList<>(searchable(join, condition));
+    for (Expr term : condition.conjuncts()) {
+      terms.add(
+          term instanceof Expr.Call(String function, List<Expr> shapes, _) && isSameness(function)
+              ? Expressions.call("&&", shapes)
+              : term);
+    }
+    return SpatialCondition.between(terms, left, right).findAny().isPresent()
+        || SpatialCondition.between(terms, right, left).findAny().isPresent();
+  }
+
+  private static boolean isSameness(String function) {
+    return function.equals("st_equals") || function.equals("~=");
   }
 
   private List<SpatialCondition> implied(Join join, Expr condition) {
@@ -193,9 +223,11 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
 
   /** Spatial conditions that hold whenever the condition does. */
   private List<Expr> searchable(Join join, Expr condition) {
-    if (!(condition instanceof Expr.Call(String function, List<Expr> arguments, _))) {
+    if (!(condition instanceof Expr.Call call)) {
       return List.of();
     }
+    String function = call.function();
+    List<Expr> arguments = call.arguments();
     return switch (function) {
       case "and" -> arguments.stream().flatMap(term -> searchable(join, term).stream()).toList();
       case "or" ->
@@ -214,7 +246,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       default ->
           SpatialCondition.IMPLY_INTERSECTION.contains(function)
               ? onPlane("st_intersects", arguments)
-              : List.of();
+              : DistanceBounds.impliedBy(call).stream().toList();
     };
   }
 
@@ -245,7 +277,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     }
     List<Expr> generous =
         terms.stream()
-            .map(term -> Expressions.call("*", Expressions.call("abs", term), ROUNDING))
+            .map(
+                term ->
+                    Expressions.call("*", Expressions.call("abs", term), DistanceBounds.ROUNDING))
             .toList();
     arguments.set(2, Expressions.call("+", generous));
     return List.of(Expressions.call(within.function(), arguments));

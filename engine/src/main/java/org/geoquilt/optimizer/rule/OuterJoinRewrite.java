@@ -96,7 +96,7 @@ public record OuterJoinRewrite(CardinalityEstimator estimates) {
   }
 
   /** Some of the join's left rows, with NULLs for its right columns. */
-  private static Plan padded(Plan rows, Join join) {
+  static Plan padded(Plan rows, Join join) {
     List<Expr> columns = new ArrayList<>(PlanBuilder.columns(join.left()));
     join.right().types().forEach(type -> columns.add(new Expr.Constant(null, type)));
     return new Project(rows, columns);

@@ -24,7 +24,6 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
-import org.geoquilt.plan.WindowCall;
 
 /**
  * Elimination of a dependent join by its domain, after Neumann and Kemper, "Unnesting Arbitrary
@@ -129,7 +128,8 @@ final class DependentJoin {
       case Filter _, Limit _, Generate _ -> evaluated(inner);
       case Union union -> union.mapInputs(this::evaluated);
       case Join join -> LateralDecorrelator.followsLeft(join) ? evaluated(join) : outerJoin(join);
-      case Window window -> window(window);
+      case Window window ->
+          window.within(evaluated(window.input()), PlanBuilder.positions(0, width), width);
       default -> throw SqlException.unsupported("this kind of correlated subquery");
     };
   }
@@ -159,20 +159,6 @@ final class DependentJoin {
             .map(i -> Expressions.call("coalesce", pair.get(i), pair.get(start + i)))
             .toList();
     return new Project(joined, PlanBuilder.concat(either, columns));
-  }
-
-  private Plan window(Window window) {
-    return new Window(
-        evaluated(window.input()),
-        PlanBuilder.concat(
-            PlanBuilder.positions(0, width), PlanBuilder.shift(window.partition(), width)),
-        PlanBuilder.shiftOrder(window.order(), width),
-        PlanBuilder.shiftOrder(window.tieBreaks(), width),
-        window.calls().stream().map(this::shifted).toList());
-  }
-
-  private WindowCall shifted(WindowCall call) {
-    return call.withFunction(PlanBuilder.shift(call.function(), width));
   }
 
   /**

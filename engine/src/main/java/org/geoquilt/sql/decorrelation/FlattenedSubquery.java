@@ -76,20 +76,7 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
     List<Expr> both =
         PlanBuilder.concat(
             columns, PlanBuilder.columns(join.right()).stream().map(e -> shift(e, width)).toList());
-    NearestJoin flat =
-        new NearestJoin(
-            join.kind(),
-            plan,
-            join.right(),
-            inline(join.condition(), both),
-            inline(join.distance(), both),
-            join.tieBreaks().stream()
-                .map(
-                    key ->
-                        new NearestJoin.TieBreak(
-                            inline(key.value(), both), key.descending(), key.nullsFirst()))
-                .toList(),
-            join.count());
+    NearestJoin flat = join.over(plan, expression -> inline(expression, both));
     return Correlation.isCorrelated(flat)
         ? Optional.empty()
         : Optional.of(new FlattenedSubquery(flat, condition, both));

@@ -23,6 +23,7 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Values;
+import org.geoquilt.plan.Window;
 
 /**
  * Removal of Apply, by pushing it down through the subquery until it is a plain join: each row of a
@@ -46,7 +47,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
       case Aggregate aggregate -> new CorrelatedAggregate(this, aggregate).attach();
       case Sort sort -> attach(sort.input());
       case Limit limit when kind == JoinKind.INNER || (limit.offset() == 0 && limit.count() > 0) ->
-          nearest(limit).orElseGet(() -> firstRows(limit));
+          WindowedLimit.pushed(limit)
+              .filter(pushed -> isNearestSearch(pushed.first()))
+              .map(pushed -> attach(pushed.plan()))
+              .or(() -> nearest(limit))
+              .orElseGet(() -> firstRows(limit));
+      case Window window when kind == JoinKind.INNER && readsShape(window) -> window(window);
       case Generate generate
           when kind == JoinKind.INNER || (!generate.outer() && hasAtMostOneRow(generate.input())) ->
           generate(generate);
@@ -169,8 +175,32 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     return values.maskedUnless(values.isPresent());
   }
 
-  private Optional<JoinedSubquery> nearest(Limit limit) {
-    if (!(limit.input() instanceof Sort sort) || limit.offset() > 0 || limit.count() == 0) {
+  /** Shapes are dear to compare and seldom repeat, so a {@link DependentJoin} does not pay. */
+  private boolean readsShape(Plan inner) {
+    return Determinism.isDeterministic(inner)
+        && Correlation.readBy(inner).stream()
+            .anyMatch(value -> correlation.values().get(value).type().isSpatial());
+  }
+
+  /** Computes the window for each outer row, which it tells from the others by a key. */
+  private JoinedSubquery window(Window window) {
+    KeyedPlan keyed = KeyedPlan.of(outer);
+    JoinedSubquery all =
+        new LateralDecorrelator(kind, keyed.plan(), correlation).attach(window.input());
+    int start = PlanBuilder.width(all.plan());
+    Plan rows = window.within(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), start);
+    return new JoinedSubquery(rows, PlanBuilder.columns(window.types(), start), Expr.TRUE);
+  }
+
+  private static boolean isNearestSearch(Limit limit) {
+    return candidatesOfNearest(limit).isPresent();
+  }
+
+  private static Optional<FlattenedSubquery> candidatesOfNearest(Limit limit) {
+    if (!(limit.input() instanceof Sort sort)
+        || limit.offset() > 0
+        || limit.count() == 0
+        || limit.count() == Long.MAX_VALUE) {
       return Optional.empty();
     }
     SortKey first = sort.keys().getFirst();
@@ -178,8 +208,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
         .filter(
             flat ->
                 !first.descending() && !first.nullsFirst() && Determinism.canMove(flat.condition()))
-        .filter(flat -> isDistance(flat.columns().get(first.column())))
-        .map(flat -> nearest(flat, sort.keys(), limit.count()));
+        .filter(flat -> isDistance(flat.columns().get(first.column())));
+  }
+
+  private Optional<JoinedSubquery> nearest(Limit limit) {
+    return candidatesOfNearest(limit)
+        .map(flat -> nearest(flat, ((Sort) limit.input()).keys(), limit.count()));
   }
 
   private JoinedSubquery nearest(FlattenedSubquery flat, List<SortKey> order, long count) {
@@ -212,13 +246,14 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
   private JoinedSubquery firstRows(Limit limit) {
     KeyedPlan keyed = KeyedPlan.of(outer);
     List<SortKey> keys = limit.input() instanceof Sort sort ? sort.keys() : List.of();
+    long last = LongMath.saturatedAdd(limit.offset(), limit.count());
+    LateralDecorrelator each = new LateralDecorrelator(kind, keyed.plan(), correlation);
     JoinedSubquery all =
-        new LateralDecorrelator(kind, keyed.plan(), correlation).attach(limit.input());
+        each.nearest(new Limit(limit.input(), 0, last)).orElseGet(() -> each.attach(limit.input()));
     List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);
     Expr place = PlanBuilder.lastColumn(numbered);
-    long last = LongMath.saturatedAdd(limit.offset(), limit.count());
     Expr within =
         Expressions.call(
             "and",

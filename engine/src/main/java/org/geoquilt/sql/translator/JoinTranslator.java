@@ -1,7 +1,12 @@
 package org.geoquilt.sql.translator;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalFilter;
@@ -89,7 +94,8 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
   }
 
   OrderedPlan translate(boolean ordered) {
-    OrderedPlan left = relations.typed(node.getLeft(), ordered);
+    Map<RexNode, Expr> keys = new LinkedHashMap<>();
+    OrderedPlan left = withKeys(relations.typed(node.getLeft(), ordered), keys);
     // A lateral side numbers its correlation for itself; any other shares those of this query.
     List<Expr> read =
         isLateral(node)
@@ -104,9 +110,9 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             .typed(node.getRight(), ordered);
     boolean lateral =
         isCorrelated(node)
-            || (kind() != JoinKind.INNER && OpaqueCalls.hasSubquery(on()))
+            || (kind() != JoinKind.INNER && hasOtherSubquery(keys))
             || (kind() == JoinKind.LEFT && LateralDecorrelator.projectsAfterJoin(right.plan()));
-    Plan pairs = lateral ? lateral(left, right, read) : plain(left, right);
+    Plan pairs = lateral ? lateral(left, right, read, keys) : plain(left, right, keys);
     List<SortKey> rightOrder =
         PlanBuilder.shiftOrder(right.order(), PlanBuilder.width(left.plan()));
     List<SortKey> order =
@@ -114,6 +120,46 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
             ? PlanBuilder.concat(rightOrder, left.order())
             : PlanBuilder.concat(left.order(), rightOrder);
     return OrderedPlan.project(pairs, columns(left, right), order);
+  }
+
+  /**
+   * Computes, for each left row, the sides of equalities in ON that have a subquery and read only
+   * that row. They can then be keys of the join, as in PostgreSQL.
+   *
+   * @param keys gets the column that stands for each such side
+   */
+  private OrderedPlan withKeys(OrderedPlan left, Map<RexNode, Expr> keys) {
+    if (isCorrelated(node) || relations.bindings().recheckMarks().isPresent()) {
+      return left;
+    }
+    RowScope row = RowScope.over(left, relations.captured());
+    for (RexNode term : OpaqueCalls.conjuncts(on())) {
+      List<RexNode> sides =
+          OpaqueCalls.isFunction(term, "=") ? OpaqueCalls.operands(term) : List.of();
+      for (RexNode side : sides) {
+        if (isScalarSubqueryOf(left, side)
+            && sides.stream().anyMatch(each -> readsRight(left, each))) {
+          keys.put(side, row.computed(new ExpressionTranslator(relations, row).translate(side)));
+        }
+      }
+    }
+    return keys.isEmpty() ? left : left.with(row.plan());
+  }
+
+  private static boolean isScalarSubqueryOf(OrderedPlan left, RexNode value) {
+    return OpaqueCalls.meaning(value) instanceof CallMeaning.Subquery(CallMeaning.Use use, _, _)
+        && use == CallMeaning.Use.SCALAR
+        && !RelOptUtil.InputFinder.bits(value).isEmpty()
+        && !readsRight(left, value);
+  }
+
+  private static boolean readsRight(OrderedPlan left, RexNode value) {
+    return RelOptUtil.InputFinder.bits(value).length() > left.width();
+  }
+
+  private boolean hasOtherSubquery(Map<RexNode, Expr> keys) {
+    return OpaqueCalls.find(List.of(on()), CallMeaning.Subquery.class::isInstance).stream()
+        .anyMatch(subquery -> !keys.containsKey(subquery));
   }
 
   /** Whether the right side is the outer loop: it is the one that is kept, or that has an order. */
@@ -154,11 +200,12 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
         right.columns().stream().map(column -> column.renumber(i -> start + i)).toList());
   }
 
-  private Plan plain(OrderedPlan left, OrderedPlan right) {
+  private Plan plain(OrderedPlan left, OrderedPlan right, Map<RexNode, Expr> keys) {
     Plan product = new Join(JoinKind.INNER, left.plan(), right.plan(), Expr.TRUE);
     RowScope row = new RowScope(product, columns(left, right), relations.captured(), List.of());
     ExpressionTranslator expressions = new ExpressionTranslator(relations, row);
-    if (!OpaqueCalls.hasSubquery(on())) {
+    keys.forEach(row::remember);
+    if (!hasOtherSubquery(keys)) {
       return new Join(kind(), left.plan(), right.plan(), expressions.condition(on(), CLAUSE));
     }
     new SubqueryTranslator(expressions).filter(OpaqueCalls.conjuncts(on()), CLAUSE);
@@ -166,22 +213,28 @@ record JoinTranslator(RelationTranslator relations, LogicalJoin node) {
   }
 
   /** ON becomes a filter of the right side, which captures whatever else that reads. */
-  private Plan lateral(OrderedPlan left, OrderedPlan right, List<Expr> read) {
+  private Plan lateral(
+      OrderedPlan left, OrderedPlan right, List<Expr> read, Map<RexNode, Expr> keys) {
     if (kind() != JoinKind.INNER && kind() != JoinKind.LEFT) {
       throw SqlException.unsupported(
           "a " + kind() + " JOIN that is lateral or has a subquery in ON");
     }
     int leftEnd = read.size() + left.width();
+    int capturedEnd = leftEnd + relations.captured().size();
     Correlation correlation =
         relations.correlation(
-            PlanBuilder.concat(PlanBuilder.concat(read, left.columns()), relations.captured()));
+            Stream.of(read, left.columns(), relations.captured(), keys.values())
+                .flatMap(Collection::stream)
+                .toList());
     List<Expr> references = correlation.references();
     RowScope row =
         new RowScope(
             right.plan(),
             PlanBuilder.concat(references.subList(read.size(), leftEnd), right.columns()),
-            references.subList(leftEnd, references.size()),
+            references.subList(leftEnd, capturedEnd),
             List.of());
+    Iterator<Expr> keyValues = references.listIterator(capturedEnd);
+    keys.keySet().forEach(key -> row.remember(key, keyValues.next()));
     new SubqueryTranslator(new ExpressionTranslator(relations, row))
         .filter(OpaqueCalls.conjuncts(on()), CLAUSE);
     Plan matches = PlanBuilder.project(row.plan(), PlanBuilder.columns(right.plan()));

@@ -22,6 +22,9 @@ public interface Query extends BatchSource {
   /** The lines of EXPLAIN, for the plan as it is run. */
   List<String> explain(Disclosure shown);
 
+  /** Whether it will compare all pairs of two large tables, judging by all their stored rows. */
+  boolean comparesAllPairs();
+
   QueryStatus status();
 
   /** The CPU time that each worker has reported so far, by name. */

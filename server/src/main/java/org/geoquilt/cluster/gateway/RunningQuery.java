@@ -105,6 +105,11 @@ final class RunningQuery implements Query, QueryLog.Entry {
   }
 
   @Override
+  public boolean comparesAllPairs() {
+    return Optimizer.comparesAllPairs(plan, request.snapshot());
+  }
+
+  @Override
   public long unbudgetedBytes() {
     return finalStatus == null ? largestStepBytes : 0;
   }

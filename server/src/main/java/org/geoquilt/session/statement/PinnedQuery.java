@@ -83,6 +83,11 @@ final class PinnedQuery implements Query {
   }
 
   @Override
+  public boolean comparesAllPairs() {
+    return query.comparesAllPairs();
+  }
+
+  @Override
   public QueryStatus status() {
     return query.status();
   }

@@ -3,6 +3,7 @@ package org.geoquilt.session.statement;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.ObjectClass;
@@ -102,7 +103,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       SessionMemory memory,
       Statement statement,
       String text,
-      List<Expr.Constant> parameters) {
+      List<Expr.Constant> parameters,
+      Consumer<Notice> notices) {
     this.services = services;
     this.settings = settings;
     this.transaction = transaction;
@@ -134,7 +136,8 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     sequences.beginStatement();
     catalog = new StatementCatalog(this, services, settings);
     queries =
-        new StatementQueries(this, statement, services, settings, cancellation, signals, config);
+        new StatementQueries(
+            this, statement, services, settings, cancellation, signals, config, notices);
     timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
     transaction.beginStatement(statement);
     currentRights = new CurrentRights(transaction);

@@ -2,6 +2,7 @@ package org.geoquilt.session.statement;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
@@ -43,6 +44,7 @@ public final class StatementQueries {
   private final Cancellation cancellation;
   private final SignalFunctions signals;
   private final ConfigFunctions config;
+  private final Consumer<Notice> notices;
 
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
@@ -59,6 +61,8 @@ public final class StatementQueries {
   /** Whether the queries that ran while it was planned would give any session the same rows. */
   private boolean repeatable = true;
 
+  private boolean hasToldOfAllPairs;
+
   StatementQueries(
       StatementContext context,
       Statement statement,
@@ -66,7 +70,9 @@ public final class StatementQueries {
       Settings settings,
       Cancellation cancellation,
       SignalFunctions signals,
-      ConfigFunctions config) {
+      ConfigFunctions config,
+      Consumer<Notice> notices) {
+    this.notices = notices;
     this.context = context;
     this.transaction = context.transaction();
     this.services = services;
@@ -186,7 +192,22 @@ public final class StatementQueries {
     return new PinnedQuery(query, null, null, listen(query), null);
   }
 
+  /** The estimate counts hidden rows too, so a statement under a policy gets no such notice. */
+  private void tellIfComparesAllPairs(Query query) {
+    if (!hasToldOfAllPairs
+        && !context.rights().appliesPolicies()
+        && !context.rights().conceals()
+        && query.comparesAllPairs()) {
+      hasToldOfAllPairs = true;
+      notices.accept(
+          Notice.of(
+              "this query compares every pair of rows of two large tables; to search them instead,"
+                  + " join them by an equality, ST_Intersects or ST_DWithin"));
+    }
+  }
+
   private Runnable listen(Query query) {
+    tellIfComparesAllPairs(query);
     return untilRevoked(
         query, cancellation.listen(query::cancel, transaction.access().timeLimit()));
   }

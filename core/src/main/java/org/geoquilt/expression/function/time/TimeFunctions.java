@@ -66,7 +66,11 @@ public final class TimeFunctions {
       registry.define("date", type).returns(DATE, row -> Casts.convert(row.get(0), type, DATE));
       registry
           .define("to_char", type, TEXT)
-          .parses(TEXT, 1, TimeTemplate::of, (row, template) -> template.print(row.integer(0), type == TIMESTAMPTZ));
+          .parses(
+              TEXT,
+              1,
+              TimeTemplate::of,
+              (row, template) -> template.print(row.integer(0), type == TIMESTAMPTZ));
     }
     for (Type type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       registry
@@ -94,11 +98,12 @@ public final class TimeFunctions {
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
         .parses(
-            TIMESTAMPTZ, 2, Times::zone,
+            TIMESTAMPTZ,
+            2,
+            Times::zone,
             (row, zone) ->
                 SessionZone.during(
-                    zone,
-                    () -> TimeFields.truncateInstant(row.text(0), row.integer(1))));
+                    zone, () -> TimeFields.truncateInstant(row.text(0), row.integer(1))));
     defineTimeOfDay(registry);
     defineIntervals(registry);
     defineConstructors(registry);
@@ -179,12 +184,17 @@ public final class TimeFunctions {
     registry
         .define("to_timestamp", TEXT, TEXT)
         .parses(
-            TIMESTAMPTZ, 1, TimeTemplate::of,
-            (row, template) -> SessionZone.instant(TimeTemplateParser.parse(row.text(0), template)));
+            TIMESTAMPTZ,
+            1,
+            TimeTemplate::of,
+            (row, template) ->
+                SessionZone.instant(TimeTemplateParser.parse(row.text(0), template)));
     registry
         .define("to_date", TEXT, TEXT)
         .parses(
-            DATE, 1, TimeTemplate::of,
+            DATE,
+            1,
+            TimeTemplate::of,
             (row, template) ->
                 Math.floorDiv(
                     TimeTemplateParser.parse(row.text(0), template), Times.MICROS_PER_DAY));

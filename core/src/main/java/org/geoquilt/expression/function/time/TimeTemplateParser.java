@@ -154,6 +154,7 @@ final class TimeTemplateParser {
 
   private SqlException mismatch() {
     return new SqlException(
-        SqlState.INVALID_DATETIME_FORMAT, "\"" + text + "\" does not match \"" + template.written() + "\"");
+        SqlState.INVALID_DATETIME_FORMAT,
+        "\"" + text + "\" does not match \"" + template.written() + "\"");
   }
 }
