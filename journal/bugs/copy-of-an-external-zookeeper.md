@@ -9,8 +9,10 @@
 **Fix.** Such a coordinator writes a random number to its catalog, and asks up to 16 workers whether theirs has it (`CatalogChallenge`). It stops if the first answer is no.
 Recording the connect string lost, since one ensemble has many names.
 
-**Test.** `CopiedClusterTest.testCopyOfAnExternalZooKeeperIsRefused` failed without the fix.
+A gateway that is started alone needs no coordinator to write to the workers, so it asks too, before it serves anybody. It cannot tell who runs its ZooKeeper, and so always asks.
 
-**Left.** A gateway that is started alone does not ask. Nor does the test help if no worker can be reached at that start.
+**Test.** `testCopyOfAnExternalZooKeeperIsRefused` and `testLoneGatewayRefusesACopyOfAnExternalZooKeeper` of `CopiedClusterTest` failed without their fixes.
+
+**Left.** The challenge proves nothing if no worker can be reached at that start. A worker that has restarted since the copy refuses the copy's nodes by itself (`CallerFence`).
 
 **Cost.** A start takes up to 3 s longer if all those workers hang.

@@ -77,6 +77,10 @@ public final class Gateway {
     node.connect(store, _ -> {});
     store.useReadIndex(ReadIndex.start(node)::read);
     Membership membership = new Membership(node);
+    if (!besideFirstServer) {
+      // No coordinator has vouched for this ZooKeeper, which may be a copy.
+      CatalogChallenge.requireWorkersFollow(node);
+    }
     node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
     long incarnation = ThreadLocalRandom.current().nextLong();

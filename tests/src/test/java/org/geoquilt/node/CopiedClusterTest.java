@@ -320,6 +320,21 @@ class CopiedClusterTest {
 
   @Test
   @Tag("slow")
+  void testLoneGatewayRefusesACopyOfAnExternalZooKeeper() throws IOException {
+    try (Closer closer = Closer.create()) {
+      Ensemble copy = startCopiedZooKeeper(closer);
+      Node gateway = nodeIn(scratch, "gateway-9", FreePorts.take(1), copy, Relocation.NONE);
+      closer.register(gateway::close);
+
+      assertThatThrownBy(
+              () ->
+                  Gateway.start(gateway, FreePorts.onLoopback(FreePorts.take(1)), Optional.empty()))
+          .hasMessageContainingAll(WORKER, "is a copy");
+    }
+  }
+
+  @Test
+  @Tag("slow")
   void testTwoCoordinatorsMoveWhenTheThirdGetsAnotherPort() throws Exception {
     try (TestCluster three = new TestCluster(3, 0);
         Closer nodes = Closer.create()) {
