@@ -13,5 +13,13 @@
 **A second cause.** A term with a subquery had already become a join above the view when `SamplePushdown` saw it. Now the side is found first, from the columns that the term reads,
 and the term is translated there, with its subqueries. `testVolatileConditionOverAViewIsAskedOnceBesideASubquery` failed without that.
 
-**Left.** Within a correlated subquery the term is still drawn for pairs, over a plain join too. It must be drawn anew for each outer row, so `FlattenedSubquery` lifts it above the subquery's joins.
-A right plan joins the outer row with the sampled side first, which `LateralDecorrelator.chain` can do only for an inner lateral join. Another way is a hash of two seeds, one drawn for the outer row and one for the side's.
+**A third cause.** Within a correlated subquery the term was still drawn for pairs, over a plain join too. It must be drawn anew for each outer row, so `FlattenedSubquery` lifts it above the subquery's joins.
+`SampleSeeds` now gives each outer row and each row of the sampled side a seed, and makes the call a hash of the two. The other way was to join the outer row with the sampled side first.
+That needs a key of the outer rows for anything but an inner join, and `generate_series`, the usual outer table of a simulation, has no repeatable one.
+
+**A fourth cause,** which the new test found: `random()` in the body of a user's function was not tied to the outer row at all, so all outer rows shared one sample.
+All five cases of `testSampleInACorrelatedSubqueryIsDrawnForEachOuterRowAndRowOfItsSide` failed without these two fixes.
+
+**Cost.** A sampled side in a correlated subquery is a computed side, and so has no stored index.
+
+**Left.** Pairs still draw if the sample is made by `gen_random_uuid()`, or lies in a subquery that is correlated across two levels. Neither has a test.

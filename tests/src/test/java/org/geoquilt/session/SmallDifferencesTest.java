@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -296,5 +297,22 @@ class SmallDifferencesTest {
     sql.run(
         "CREATE TEMP VIEW pairs AS SELECT a.id, a.share FROM plots a JOIN plots b ON a.id % 2 = b.id % 2");
     assertThat(sql.run(sample)).containsOnly("30").hasSizeLessThan(60);
+  }
+
+  /** Each outer row gets a sample of its own, in which a sampled row has all its 30 partners. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT count(*) FROM plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE random() < a.share AND a.id <= o) FROM generate_series(21, 60) o",
+        "SELECT (SELECT count(*) FROM plots b JOIN plots a ON a.geom && b.geom WHERE random() < a.share AND o.id > 0) FROM plots o",
+        "SELECT (SELECT count(*) FROM plots a LEFT JOIN plots b ON a.geom && b.geom WHERE lucky(a.share) AND o.id > 0) FROM plots o",
+        "SELECT count(*) FROM plots o, LATERAL (SELECT FROM plots a, plots b, plots c WHERE a.geom && b.geom AND c.id = b.id AND random() < a.share AND o.id > 0) n GROUP BY o.id",
+        "SELECT 30 * count(*) FROM plots o WHERE EXISTS (SELECT FROM plots a JOIN plots b ON a.geom && b.geom WHERE random() < a.share AND a.id = o.id) GROUP BY o.id % 20"
+      })
+  void testSampleInACorrelatedSubqueryIsDrawnForEachOuterRowAndRowOfItsSide(String sample)
+      throws SQLException {
+    List<String> counts = sql.run(sample);
+    assertThat(counts).allMatch(count -> Integer.parseInt(count) % 30 == 0);
+    assertThat(Set.copyOf(counts)).hasSizeGreaterThan(1);
   }
 }

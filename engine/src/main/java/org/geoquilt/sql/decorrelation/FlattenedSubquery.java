@@ -31,11 +31,15 @@ record FlattenedSubquery(Plan plan, Expr condition, List<Expr> columns) {
       case Filter filter -> of(filter.input()).map(flat -> flat.filter(filter.condition()));
       case Sort sort when sort.limit() == Long.MAX_VALUE -> of(sort.input());
       case Join join ->
-          of(join.left()).flatMap(left -> of(join.right()).flatMap(r -> left.join(join, r)));
+          side(join.left()).flatMap(left -> side(join.right()).flatMap(r -> left.join(join, r)));
       case NearestJoin join when !Correlation.isCorrelated(join.right()) ->
           of(join.left()).flatMap(left -> left.nearest(join));
       default -> Optional.empty();
     };
+  }
+
+  private static Optional<FlattenedSubquery> side(Plan rows) {
+    return of(rows).map(SampleSeeds::ofSide);
   }
 
   private FlattenedSubquery project(List<Expr> expressions) {

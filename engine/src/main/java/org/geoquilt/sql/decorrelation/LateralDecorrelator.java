@@ -103,10 +103,16 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
       Plan rows = PlanBuilder.filter(outer, correlation.lift(flat.condition(), List.of()));
       return new JoinedSubquery(rows, correlation.lift(flat.columns(), List.of()), Expr.TRUE);
     }
-    Plan right = markedIfOuter(flat.plan());
-    Plan join = new Join(kind, outer, right, overJoin(flat.condition(), right));
-    return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(outer))
+    Join join = joinOn(kind, markedIfOuter(flat.plan()), flat.condition());
+    return JoinedSubquery.ofJoin(kind, join, PlanBuilder.width(join.left()))
         .project(flat.columns(), correlation);
+  }
+
+  /** Joins the outer rows, which may gain a column, to an uncorrelated plan. */
+  Join joinOn(JoinKind how, Plan right, Expr condition) {
+    SampleSeeds.Seeded seeded = SampleSeeds.ofOuter(this, condition);
+    return new Join(
+        how, seeded.lateral().outer, right, seeded.lateral().overJoin(seeded.condition(), right));
   }
 
   Plan markedIfOuter(Plan right) {

@@ -34,7 +34,8 @@ public record SubqueryDecorrelator(Plan outer, Plan inner, Correlation correlati
     if (flat.isPresent()) {
       boolean anyRow = flat.get().condition().equals(Expr.TRUE);
       Plan right = anyRow ? new Limit(flat.get().plan(), 0, 1) : flat.get().plan();
-      return new Join(kind, outer, right, lateral().overJoin(flat.get().condition(), right));
+      return PlanBuilder.project(
+          lateral().joinOn(kind, right, flat.get().condition()), PlanBuilder.columns(outer));
     }
     if (LateralDecorrelator.hasAtMostOneRow(rows)) {
       JoinedSubquery row = lateral().attach(rows);

@@ -13,6 +13,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ZeroBasedArrays;
+import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
@@ -282,6 +283,7 @@ record ExpressionTranslator(
     }
     return bindings()
         .call(name, arguments)
+        .map(this::withDrawsPerOuterRow)
         .orElseGet(
             () -> perOuterRow(call(variant(name, node, arguments), node, arguments), arguments));
   }
@@ -384,6 +386,19 @@ record ExpressionTranslator(
     }
     return Expressions.call(
         "case", Expressions.call("is_null", row.correlation().get()), call, call);
+  }
+
+  /** Does the same for the volatile calls in the body of an inlined function. */
+  private Expr withDrawsPerOuterRow(Expr body) {
+    if (!(body instanceof Expr.Call(String function, List<Expr> parts, Type type))
+        || row.correlation().isEmpty()
+        || Determinism.canMove(body)
+        || (!parts.isEmpty() && body.equals(perOuterRow(parts.getLast(), List.of())))) {
+      return body;
+    } else if (function.equals(Let.NAME) || parts.stream().allMatch(Determinism::canMove)) {
+      return perOuterRow(body, List.of());
+    }
+    return new Expr.Call(function, parts.stream().map(this::withDrawsPerOuterRow).toList(), type);
   }
 
   private static Expr call(String name, List<Expr> arguments) {

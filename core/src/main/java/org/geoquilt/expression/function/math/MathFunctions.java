@@ -7,6 +7,7 @@ import static org.geoquilt.data.type.Type.REAL;
 import static org.geoquilt.data.type.Type.SMALLINT;
 
 import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -23,6 +24,9 @@ import org.geoquilt.expression.function.FunctionRegistry;
 
 /** Functions of integers and floating-point numbers. StrictMath gives every node the same bits. */
 public final class MathFunctions {
+  /** Makes a number like {@code random()}'s from two of those. Only the planner calls it. */
+  public static final String HASH_OF_DRAWS = "hash_of_draws";
+
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
 
   private MathFunctions() {}
@@ -62,6 +66,15 @@ public final class MathFunctions {
     registry.defineVariadic(
         "num_nonnulls", INTEGER, row -> Stream.of(row.values()).filter(Objects::nonNull).count());
     registry.define("random").returnsAnew(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble());
+    registry
+        .define(HASH_OF_DRAWS, DOUBLE, DOUBLE)
+        .returns(DOUBLE, row -> hashOfDraws(row.real(0), row.real(1)));
+  }
+
+  private static double hashOfDraws(double one, double other) {
+    long seed =
+        HashCommon.murmurHash3(Double.doubleToLongBits(one)) + Double.doubleToLongBits(other);
+    return (HashCommon.murmurHash3(seed) >>> 11) * 0x1p-53;
   }
 
   private static void defineOnIntegers(FunctionRegistry registry, Type type) {
