@@ -111,6 +111,48 @@ class LockWaitsTest {
   @CsvSource(
       delimiter = '#',
       value = {
+        INCREMENT + " # COMMIT # SET n = 6 / (t.n - 1) # ok # 1|6 2|3",
+        INCREMENT + " # ROLLBACK # SET n = 6 / (t.n - 1) # 22012 # 1|1 2|2",
+        INCREMENT + " # COMMIT # SET n = 0 WHERE 1 / (t.n - 1) = 1 # ok # 1|0 2|3",
+        INCREMENT + " # COMMIT # SET id = nullif(t.n, 1) - 1 # ok # 1|2 2|3",
+        INCREMENT + " # COMMIT # SET n = t.n * 2 RETURNING 1 / (n - 2) # ok # 1|4 2|3",
+        "DELETE FROM t # COMMIT # SET n = 1 / (t.n - 1) # ok # 1|7"
+      })
+  void testUpsertFailsOnlyForTheLatestRow(
+      String first, String end, String action, String state, String rows) throws Exception {
+    ann.run("BEGIN; " + first);
+    Future<?> waiting =
+        startWaiting(bob, "INSERT INTO t VALUES (1, 7) ON CONFLICT (id) DO UPDATE " + action, 1);
+    ann.run(end);
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "DELETE FROM t WHERE id = 1 # COMMIT # ok # 2|9",
+        "DELETE FROM t WHERE id = 1 # ROLLBACK # 21000 # 1|1 2|2",
+        "UPDATE t SET n = 5 WHERE id = 1 # COMMIT # 21000 # 1|5 2|2"
+      })
+  void testMergeWaitsForARowThatMatchesTwice(String first, String end, String state, String rows)
+      throws Exception {
+    ann.run("BEGIN; " + first);
+    Future<?> waiting =
+        startWaiting(
+            bob,
+            "MERGE INTO t USING (VALUES (1), (1), (2)) s (id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = 9",
+            1);
+    ann.run(end);
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
         "INSERT INTO t VALUES (3, 3) # COMMIT # INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
         "INSERT INTO t VALUES (3, 3) # COMMIT # BEGIN; INSERT INTO t VALUES (3, 0) # 23505 # 1|1 2|2 3|3",
         "INSERT INTO t VALUES (3, 3) # ROLLBACK # INSERT INTO t VALUES (3, 0) # ok # 1|1 2|2 3|0",

@@ -60,7 +60,7 @@ public record ConflictKeys(Statement.Upsert upsert, Table table, List<List<Strin
   }
 
   /** Returns the UPDATE of the stored rows that conflict with these, whose keys all differ. */
-  public Statement.Plannable update(List<Batch> excluded) {
+  public Statement.OverRows update(List<Batch> excluded) {
     return new Statement.OverRows(
         table.columns(), excluded, upsert.update().apply(keys.getFirst()));
   }

@@ -205,6 +205,7 @@ public final class Planner {
       case Statement.ReturningList outputs -> compound.outputs(outputs);
       case Statement.OverRows over -> {
         queries.bindings().bind(Statement.OverRows.NAME, over.columns(), over.rows());
+        queries.bindings().replaceInitPlans(over.initPlans());
         yield queries.bindings().overWrittenRows(() -> dispatch(over.statement(), queries));
       }
       case Statement.Insert insert ->

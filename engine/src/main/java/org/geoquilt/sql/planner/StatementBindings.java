@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Schema;
@@ -74,6 +75,7 @@ final class StatementBindings implements Bindings {
   private TableAccess access;
   private final FunctionCalls functions = new FunctionCalls(this);
   private Optional<RecheckMarks> recheckMarks = Optional.empty();
+  private UnaryOperator<Plan> initPlans = UnaryOperator.identity();
   private int viewDepth;
   private boolean ignoresSearchPath;
   private boolean iterates;
@@ -253,6 +255,15 @@ final class StatementBindings implements Bindings {
   @Override
   public Optional<RecheckMarks> recheckMarks() {
     return recheckMarks;
+  }
+
+  void replaceInitPlans(UnaryOperator<Plan> replacement) {
+    initPlans = replacement;
+  }
+
+  @Override
+  public Plan initPlan(Plan subquery) {
+    return initPlans.apply(subquery);
   }
 
   /** Plans a query whose rows become those of a table. */

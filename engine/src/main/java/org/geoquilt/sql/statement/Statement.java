@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.SequencePosition;
@@ -15,6 +16,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.tree.TableName;
 
@@ -142,11 +144,24 @@ public sealed interface Statement {
     }
   }
 
-  /** A part of a statement, in which the table {@link #NAME} means some rows at the gateway. */
-  record OverRows(List<Column> columns, List<Batch> rows, Plannable statement)
+  /**
+   * A part of a statement, in which the table {@link #NAME} means some rows at the gateway.
+   *
+   * @param initPlans may replace each uncorrelated subquery that is not repeatable
+   */
+  record OverRows(
+      List<Column> columns, List<Batch> rows, Plannable statement, UnaryOperator<Plan> initPlans)
       implements Plannable {
     /** No SQL text can spell this name, since longer names than 63 bytes are truncated. */
     public static final String NAME = "rows".repeat(16);
+
+    public OverRows(List<Column> columns, List<Batch> rows, Plannable statement) {
+      this(columns, rows, statement, UnaryOperator.identity());
+    }
+
+    public OverRows with(UnaryOperator<Plan> replacement) {
+      return new OverRows(columns, rows, statement, replacement);
+    }
 
     @Override
     public Query query() {

@@ -91,6 +91,9 @@ public interface Bindings {
   /** Is present for the query of an UPDATE or a DELETE, but not for its views and policies. */
   Optional<RecheckMarks> recheckMarks();
 
+  /** Returns the plan that stands for an uncorrelated subquery which is not repeatable. */
+  Plan initPlan(Plan subquery);
+
   /** The types of the columns of USING, by number, filled in as their joins are translated. */
   Map<Integer, Type> usingTypes();
 

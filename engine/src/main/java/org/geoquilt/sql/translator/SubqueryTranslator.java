@@ -20,6 +20,7 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.PlanLimits;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.sql.decorrelation.Correlation;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
@@ -149,7 +150,7 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
     SubqueryDecorrelator subquery =
         new SubqueryDecorrelator(
             PlanLimits.checked(row.plan()),
-            inner,
+            read.isEmpty() ? evaluatedOnce(inner, how.use()) : inner,
             correlation.guardedBy(expressions.guard(), inner));
     if (how.operator() == null) {
       return new Prepared(how.use(), false, subquery, null, rows.order());
@@ -169,6 +170,23 @@ record SubqueryTranslator(ExpressionTranslator expressions) {
             how.use(), expressions.variant(how.operator(), call, sought), how.hasWith());
     return new Prepared(
         Use.ANY, how.use() == Use.ALL, subquery, comparison(collated, sought, inner), List.of());
+  }
+
+  /** Lets a statement with several plans give them all the same rows of this subquery. */
+  @SuppressWarnings("ReferenceEquality")
+  private Plan evaluatedOnce(Plan subquery, Use use) {
+    if (Determinism.isRepeatable(subquery)) {
+      return subquery;
+    }
+    // A scalar subquery has failed by its second row.
+    Plan needed =
+        switch (use) {
+          case EXISTS -> new Limit(new Project(subquery, List.of(Expr.TRUE)), 0, 1);
+          case SCALAR -> new Limit(subquery, 0, 2);
+          case ANY, ALL, ARRAY -> subquery;
+        };
+    Plan rows = expressions.relations().bindings().initPlan(needed);
+    return rows == needed ? subquery : rows;
   }
 
   /** A query of no columns has a hidden one. */

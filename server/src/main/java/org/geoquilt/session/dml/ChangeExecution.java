@@ -1,5 +1,6 @@
 package org.geoquilt.session.dml;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,9 +9,9 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.Load;
-import org.geoquilt.cluster.write.SkippedRows;
 import org.geoquilt.cluster.write.WrittenItems;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
@@ -40,9 +41,6 @@ public final class ChangeExecution {
   private final StatementLocks locks;
   private final boolean inBlock;
   private boolean isOutdated;
-
-  /** It is present once an upsert has run. */
-  private Optional<SkippedRows> skipped = Optional.empty();
 
   /** An upsert has proposed so many rows. */
   private long proposed;
@@ -117,9 +115,7 @@ public final class ChangeExecution {
       locks.finishInsert(written, inBlock);
       return count;
     } else if (change instanceof Statement.Upsert upsert) {
-      long count = load.recording(written, prepareUpsert(upsert, returning));
-      isOutdated = locks.finishChange(written, skipped) instanceof StatementLocks.Outdated;
-      return count;
+      return upsert(upsert, written, returning);
     }
     return writeAndRecheck(change, written, returning);
   }
@@ -127,9 +123,9 @@ public final class ChangeExecution {
   /**
    * The writes of an UPDATE, a DELETE or a MERGE.
    *
-   * @param required the ids of the rows that a MERGE must change, if a policy might forbid that
+   * @param matched the id of each row that a MERGE must change, once for each of its partners
    */
-  private record Actions(List<PlannedChange> writes, Optional<Plan> required) {
+  private record Actions(List<PlannedChange> writes, Optional<Plan> matched) {
     Actions narrowedBy(RowRecheck recheck) {
       boolean joinsSubquery =
           writes.stream()
@@ -137,7 +133,7 @@ public final class ChangeExecution {
               .anyMatch(RecheckMarks::joinsSubquery);
       return new Actions(
           writes.stream().map(write -> recheck.narrow(write, joinsSubquery)).toList(),
-          required.map(recheck::narrowIds));
+          matched.map(recheck::narrowIds));
     }
 
     Stream<Plan> plans() {
@@ -153,8 +149,15 @@ public final class ChangeExecution {
     Snapshot before = transaction.contents();
     Supplier<Long> write = prepareActions(first, before, returning);
     Runnable undo = load.savepoint();
-    long count = load.recording(written, write);
-    if (!(locks.finishChange(written, skipped) instanceof StatementLocks.Outdated outdated)) {
+    // A row that matches twice may be about to go, so the MERGE waits for it before it fails.
+    boolean matchesTwice = matchesTwice(first, before);
+    long count =
+        matchesTwice ? noteMatched(first, before, written) : load.recording(written, write);
+    if (!(locks.finishChange(written, Optional.empty())
+        instanceof StatementLocks.Outdated outdated)) {
+      if (matchesTwice) {
+        throw secondMatch();
+      }
       return count;
     }
     isOutdated = true;
@@ -181,18 +184,27 @@ public final class ChangeExecution {
         && recheck.before().areDefinedAlikeIn(latest, again.plans())
         && load.countSeen(table.id(), untouched, transaction.loadQueries()) == untouched.length) {
       recheck.doubts().forEach(rows -> requireNone(rows, snapshot));
+      if (matchesTwice && matchesTwice(narrowed, snapshot.get())) {
+        throw secondMatch();
+      }
       WrittenItems rewritten = new WrittenItems(table.id());
       count = load.recording(rewritten, prepareActions(narrowed, snapshot.get(), returning));
-      isOutdated = locks.finishChange(rewritten, skipped) instanceof StatementLocks.Outdated;
+      isOutdated =
+          locks.finishChange(rewritten, Optional.empty()) instanceof StatementLocks.Outdated;
     }
     return count;
   }
 
   private void requireNone(Plan rowsInDoubt, Optional<Snapshot> snapshot) {
-    Plan first = new Limit(rowsInDoubt, 0, 1);
-    if (DmlStatements.drain(DmlStatements.run(context, first, snapshot), checkpoint, _ -> {}) > 0) {
+    if (hasRow(rowsInDoubt, snapshot)) {
       throw StatementLocks.concurrentUpdate();
     }
+  }
+
+  private boolean hasRow(Plan rows, Optional<Snapshot> snapshot) {
+    Plan first = new Limit(rows, 0, 1);
+    return DmlStatements.drain(DmlStatements.run(context, first, snapshot), checkpoint, _ -> {})
+        > 0;
   }
 
   private PlannedChange plan(Statement.Change change) {
@@ -213,7 +225,8 @@ public final class ChangeExecution {
         : write;
   }
 
-  private Supplier<Long> prepareUpsert(Statement.Upsert upsert, Optional<Returning> returning) {
+  private long upsert(
+      Statement.Upsert upsert, WrittenItems written, Optional<Returning> returning) {
     UpsertExecution execution =
         new UpsertExecution(
             context,
@@ -222,12 +235,20 @@ public final class ChangeExecution {
             upsert,
             checkpoint,
             rows -> returning.ifPresent(clause -> clause.keep(rows)));
-    return () -> {
-      long count = execution.run();
-      skipped = Optional.of(execution.skipped());
+    try {
+      long count = load.recording(written, execution::run);
       proposed = execution.proposedRows();
+      isOutdated =
+          locks.finishChange(written, Optional.of(execution.skipped()))
+              instanceof StatementLocks.Outdated;
       return count;
-    };
+    } catch (UpsertExecution.FailedUpdate failure) {
+      isOutdated = locks.hasFailedOnOutdated(execution.skipped(), written);
+      if (!isOutdated) {
+        throw failure.error();
+      }
+      return 0;
+    }
   }
 
   private Actions planActions(Statement.Change change) {
@@ -240,9 +261,7 @@ public final class ChangeExecution {
       return new Actions(writes, Optional.empty());
     }
     Plan matched = context.plan(merge.changedRowIds()).plan();
-    requireDistinct(matched);
-    return new Actions(
-        writes, Optional.of(matched).filter(_ -> context.rights().isSubjectToPolicies(table)));
+    return new Actions(writes, Optional.of(matched));
   }
 
   /**
@@ -257,7 +276,8 @@ public final class ChangeExecution {
             .toList();
     long leastChanged =
         planned
-            .required()
+            .matched()
+            .filter(_ -> context.rights().isSubjectToPolicies(table))
             .map(ids -> DmlStatements.run(context, ids, Optional.of(snapshot)))
             .map(ids -> DmlStatements.drain(ids, checkpoint, _ -> {}))
             .orElse(0L);
@@ -276,17 +296,32 @@ public final class ChangeExecution {
     };
   }
 
-  private void requireDistinct(Plan rowIds) {
-    Plan counts =
-        new Aggregate(rowIds, List.of(0), List.of(PlanBuilder.call("count", Type.BIGINT)));
-    Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(counts), PlanBuilder.bigint(1));
-    Plan first = new Limit(PlanBuilder.filter(counts, repeated), 0, 1);
-    if (DmlStatements.drain(context.run(first), checkpoint, _ -> {}) > 0) {
-      throw new SqlException(
-          SqlState.CARDINALITY_VIOLATION,
-          "MERGE command cannot affect row a second time",
-          "Ensure that not more than one source row matches any one target row.",
-          null);
+  private boolean matchesTwice(Actions actions, Snapshot snapshot) {
+    if (actions.matched().isEmpty()) {
+      return false;
     }
+    Plan counts =
+        new Aggregate(
+            actions.matched().get(), List.of(0), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    Expr repeated = Expressions.call(">", PlanBuilder.lastColumn(counts), PlanBuilder.bigint(1));
+    return hasRow(PlanBuilder.filter(counts, repeated), Optional.of(snapshot));
+  }
+
+  /** Notes the rows of a MERGE as those to lock, and changes none. */
+  private long noteMatched(Actions actions, Snapshot snapshot, WrittenItems written) {
+    return DmlStatements.drain(
+        DmlStatements.run(context, actions.matched().orElseThrow(), Optional.of(snapshot)),
+        checkpoint,
+        ids ->
+            written.noteDeleted(
+                LongArrayList.wrap(((LongVector) ids.column(0).flat()).values(), ids.size())));
+  }
+
+  private static SqlException secondMatch() {
+    return new SqlException(
+        SqlState.CARDINALITY_VIOLATION,
+        "MERGE command cannot affect row a second time",
+        "Ensure that not more than one source row matches any one target row.",
+        null);
   }
 }

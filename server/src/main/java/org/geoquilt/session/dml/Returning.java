@@ -1,5 +1,6 @@
 package org.geoquilt.session.dml;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -111,6 +112,10 @@ final class Returning {
   }
 
   ChangeResult result(String command, long count, boolean isOutdated, Runnable checkpoint) {
+    if (isOutdated) {
+      // The statement runs again, so the list must neither fail nor draw numbers for these rows.
+      clear();
+    }
     List<Batch> rows =
         plainColumns()
             .map(positions -> changed.stream().map(batch -> batch.select(positions)).toList())
@@ -129,9 +134,11 @@ final class Returning {
   private List<Batch> evaluate(Runnable checkpoint) {
     List<Batch> results = new ArrayList<>();
     bytes = 0;
-    for (Batch rows : changed) {
+    // An uncorrelated subquery has one value for all rows, and so they must share one plan.
+    for (List<Batch> rows :
+        Lists.partition(changed, snapshot.isPresent() ? Integer.MAX_VALUE : 1)) {
       DmlStatements.drain(
-          run(context.plan(new Statement.OverRows(table.columns(), List.of(rows), list.ofRows()))),
+          run(context.plan(new Statement.OverRows(table.columns(), rows, list.ofRows()))),
           checkpoint,
           result -> {
             results.add(result.flat());

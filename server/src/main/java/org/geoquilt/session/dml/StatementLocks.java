@@ -118,6 +118,20 @@ final class StatementLocks {
     return new Current();
   }
 
+  /**
+   * Ends an attempt that has failed because of what these rows hold, or of the keys that it has
+   * found free. PostgreSQL would have waited for them first, and so the error stands only if they
+   * are as the statement has seen them.
+   */
+  boolean hasFailedOnOutdated(SkippedRows rows, WrittenItems written) {
+    LockOutcome.Grant grant = waiter.acquire(List.of(claimOf(rows), written.keys()), List.of());
+    boolean areCurrent = !(grant instanceof LockOutcome.Changed) && areLive(Optional.of(rows));
+    if (!areCurrent && transaction.isRepeatable()) {
+      throw concurrentUpdate();
+    }
+    return !areCurrent;
+  }
+
   private static LockClaim claimOf(SkippedRows rows) {
     return rows.ids().length > LockClaim.MAX_ITEMS
         ? LockClaim.ofAllRows(rows.table())

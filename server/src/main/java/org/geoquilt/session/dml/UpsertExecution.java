@@ -55,6 +55,7 @@ final class UpsertExecution {
   private final WriteExecution insertion;
   private final Optional<Snapshot> snapshot;
   private final boolean assignsKeys;
+  private final InitPlans initPlans;
 
   private final List<Batch> pending = new ArrayList<>();
   private long pendingRows;
@@ -97,14 +98,32 @@ final class UpsertExecution {
     keys = arbiters.keys().stream().map(key -> new KeyConflicts(table, key)).toList();
     types = table.columns().stream().map(Column::type).toList();
     snapshot = Optional.of(context.transaction().contents());
+    initPlans = new InitPlans(context.memory(), this::query);
     insertion =
         new WriteExecution(
             context, load, RowChanges.of(table, RowChanges.Kind.INSERT, proposed), checkpoint);
   }
 
-  /** Returns how many rows were inserted or updated. */
+  /** Says that DO UPDATE has failed for rows which others may be changing, or have changed. */
+  static final class FailedUpdate extends RuntimeException {
+    private final SqlException error;
+
+    FailedUpdate(SqlException error) {
+      this.error = error;
+    }
+
+    SqlException error() {
+      return error;
+    }
+  }
+
+  /**
+   * Returns how many rows were inserted or updated.
+   *
+   * @throws FailedUpdate after which {@link #skipped} includes the rows in question
+   */
   long run() {
-    try {
+    try (initPlans) {
       insertion.propose(this::add);
       writeChunk();
       return count;
@@ -149,11 +168,17 @@ final class UpsertExecution {
     }
     keys.forEach(key -> key.findStored(proposed, this::query));
     IntList conflicting = insertNewRows(proposed);
-    while (arbiters.upsert().updates() && !conflicting.isEmpty()) {
-      conflicting = updateOnce(proposed, conflicting);
-    }
-    for (int row : conflicting) {
-      keys.forEach(key -> key.storedRowId(proposed, row).ifPresent(id -> skipped.add((long) id)));
+    try {
+      while (arbiters.upsert().updates() && !conflicting.isEmpty()) {
+        conflicting = updateOnce(proposed, conflicting);
+      }
+    } catch (SqlException error) {
+      boolean blamesRows = error.blamesStatement() || error.state().code().startsWith("23");
+      throw blamesRows ? new FailedUpdate(error) : error;
+    } finally {
+      for (int row : conflicting) {
+        keys.forEach(key -> key.storedRowId(proposed, row).ifPresent(id -> skipped.add((long) id)));
+      }
     }
     int[] order = RowNumbers.range(0, writtenFor.size());
     IntArrays.radixSortIndirect(order, writtenFor.toIntArray(), false);
@@ -239,7 +264,8 @@ final class UpsertExecution {
         throw NewRowPolicies.forbiddenTarget(table);
       }
     }
-    Plan plan = context.plan(arbiters.update(List.of(excluded))).plan();
+    Plan plan =
+        context.plan(arbiters.update(List.of(excluded)).with(initPlans.forPlanning())).plan();
     RowChanges changes =
         RowChanges.of(table, RowChanges.Kind.UPDATE, plan)
             .assigning(arbiters.upsert().update().apply(List.of()).columns());
