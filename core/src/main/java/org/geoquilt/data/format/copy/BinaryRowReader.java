@@ -35,7 +35,11 @@ final class BinaryRowReader {
     } else if (rowNumber++ == 0) {
       readHeader();
     }
-    // PostgreSQL takes a missing trailer for the end, and so stores a file that was cut short.
+    // As in PostgreSQL, the data may end between rows without a trailer. Go's pgx sends none.
+    if (!fill(1)) {
+      ended = true;
+      return NONE;
+    }
     require(Short.BYTES);
     int fields = buffer.getShort();
     ended = fields == NONE;

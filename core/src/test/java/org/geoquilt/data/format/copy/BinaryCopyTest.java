@@ -32,8 +32,8 @@ class BinaryCopyTest {
           List.of(),
           UTF_8);
   private static final String HEADER = "5047434f50590aff0d0a00" + "00000000" + "00000000";
-  private static final String ROWS =
-      "0002" + "0000000400000007" + "0000000161" + "0002" + "ffffffff" + "ffffffff";
+  private static final String FIRST_ROW = "0002" + "0000000400000007" + "0000000161";
+  private static final String ROWS = FIRST_ROW + "0002" + "ffffffff" + "ffffffff";
   private static final String TRAILER = "ffff";
 
   @Test
@@ -60,8 +60,18 @@ class BinaryCopyTest {
   void testRefusesDataThatIsCutAnywhere() {
     String whole = HEADER + ROWS + TRAILER;
     for (int length = 0; length < whole.length(); length += 2) {
-      assertThat(failure(whole.substring(0, length)).state()).isEqualTo(SqlState.BAD_COPY_FORMAT);
+      if (!List.of(HEADER, HEADER + FIRST_ROW, HEADER + ROWS)
+          .contains(whole.substring(0, length))) {
+        assertThat(failure(whole.substring(0, length)).state()).isEqualTo(SqlState.BAD_COPY_FORMAT);
+      }
     }
+  }
+
+  @Test
+  void testDataMayEndBetweenRows() {
+    assertThat(read(HEADER + FIRST_ROW).size()).isEqualTo(1);
+    assertThat(read(HEADER + ROWS).size()).isEqualTo(2);
+    assertThat(read(HEADER)).isNull();
   }
 
   @Test
