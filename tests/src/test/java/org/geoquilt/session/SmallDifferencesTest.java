@@ -60,6 +60,15 @@ class SmallDifferencesTest {
   }
 
   @Test
+  void testUnknownFunctionInFromIsReportedBeforeItsColumns() {
+    assertThat(sql.failure("SELECT s.id FROM nosuch(1) s")).isEqualTo("42883");
+    assertThat(sql.failure("SELECT id FROM (SELECT 1 AS a) t, nosuch(t.a)")).isEqualTo("42883");
+    assertThat(sql.failure("SELECT s.id FROM generate_series(1, 2) s")).isEqualTo("42703");
+    assertThat(sql.failure("SELECT s.id FROM current_setting('TimeZone') s")).isEqualTo("42703");
+    assertThat(sql.failure("SELECT s.id FROM format_type(23, 1) s")).isEqualTo("42703");
+  }
+
+  @Test
   void testVolatileConditionWithoutColumnsIsAskedForEachPair() throws SQLException {
     assertThat(
             sql.run(

@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.analyzer.SourceTable;
 import org.geoquilt.sql.lexer.Token;
@@ -123,7 +125,15 @@ final class AlgebraCache {
       nodes.parameters().postponeOutermostList();
     }
     Map<TableName, SourceTable> tables = lookUp.apply(nodes);
-    RelationalAlgebra algebra = RelationalAlgebra.of(tree, nodes, tables);
+    RelationalAlgebra algebra;
+    try {
+      algebra = RelationalAlgebra.of(tree, nodes, tables);
+    } catch (SqlException error) {
+      if (error.state() == SqlState.UNDEFINED_COLUMN) {
+        nodes.calls().values().forEach(call -> bindings.functions().requireKnownIfInFrom(call));
+      }
+      throw error;
+    }
     bindings.bindLiterals(nodes.literals(), Map.of());
     long text = tokens.stream().mapToLong(token -> 2L * token.text().length()).sum();
     // A virtual thread has no such counter, and what cannot be weighed is not kept.

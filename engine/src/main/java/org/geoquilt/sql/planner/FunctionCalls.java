@@ -3,6 +3,7 @@ package org.geoquilt.sql.planner;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.RecheckMarks;
+import org.geoquilt.sql.translator.RelationTranslator;
 import org.geoquilt.sql.tree.CallSite;
 
 /**
@@ -32,6 +34,7 @@ import org.geoquilt.sql.tree.CallSite;
 final class FunctionCalls {
   private static final int MAX_DEPTH = 16;
   private static final int MAX_NESTED_CALLS = 1000;
+  private static final int MOST_ARGUMENTS_OF_SESSION = 4;
 
   private final StatementBindings bindings;
   private final List<Statement.Query> queries = new ArrayList<>();
@@ -66,6 +69,38 @@ final class FunctionCalls {
         && queries.stream()
             .map(Statement.Query::tokens)
             .anyMatch(query -> inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
+  }
+
+  /**
+   * A function in FROM that does not exist seems to have one column, so a name of any other fails
+   * first. This reports the function instead, as PostgreSQL does.
+   */
+  void requireKnownIfInFrom(CallSite call) {
+    String name = call.name();
+    if (call.inFrom()
+        && !CallSite.isBuiltIn(name)
+        && !RelationTranslator.isSetFunction(name)
+        && overloads(name).isEmpty()
+        && !isOfSession(name)) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
+    }
+  }
+
+  /** The session has no list of its functions, but it accepts or refuses calls of them. */
+  private boolean isOfSession(String name) {
+    try {
+      return IntStream.rangeClosed(0, MOST_ARGUMENTS_OF_SESSION)
+          .mapToObj(
+              count -> Collections.<Expr>nCopies(count, new Expr.Constant(null, Type.UNKNOWN)))
+          .anyMatch(
+              arguments ->
+                  bindings
+                      .environment()
+                      .call(StatementBindings.withoutPublic(name), arguments)
+                      .isPresent());
+    } catch (SqlException _) {
+      return true;
+    }
   }
 
   /** Makes this the next attempt after an earlier one. */

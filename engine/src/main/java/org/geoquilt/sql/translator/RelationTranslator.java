@@ -323,4 +323,8 @@ public record RelationTranslator(
     }
     return ValuesTranslator.of(project.getProjects(), at(project));
   }
+
+  public static boolean isSetFunction(String name) {
+    return SetFunctionTranslator.isOne(new CallMeaning.Function(name));
+  }
 }
