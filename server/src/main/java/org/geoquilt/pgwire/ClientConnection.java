@@ -78,7 +78,7 @@ final class ClientConnection implements AutoCloseable {
   }
 
   private void cancel(CancelKey key) throws IOException {
-    sessions.cancel(key);
+    services.backends().cancel(key.processId(), key.secret());
     // From release 17 on, libpq reports a failure unless TLS is ended in good order.
     socket.shutdownOutput();
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -90,6 +91,9 @@ final class ExtendedQueries {
   void bind(FrontendMessage message) {
     String name = message.string();
     requireFree(portals, name, "portal", SqlState.DUPLICATE_CURSOR);
+    if (session.hasCursor(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
     Portal portal = statement(message.string()).bind(message);
     portals.put(name, portal);
     // If it is refused, it ends with the other portals.
@@ -112,14 +116,36 @@ final class ExtendedQueries {
 
   /** Returns whether it has committed a transaction. */
   boolean execute(FrontendMessage message, Consumer<UnsentResult> unsent) throws IOException {
-    Portal portal = portal(message.string());
+    String name = message.string();
     int maxRows = message.integer();
     message.requireEnd();
     long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+    if (session.hasCursor(name)) {
+      fetch(name, limit);
+      return false;
+    }
+    Portal portal = portal(name);
     String tag = portal.execute(limit, input, writer);
     writer.endExecution(tag);
     portal.takeUnsentResult().ifPresent(unsent);
     return "COMMIT".equals(tag);
+  }
+
+  /** Serves an Execute that names a declared cursor. */
+  private void fetch(String cursor, long limit) {
+    Statement.Fetch fetch = new Statement.Fetch(cursor, limit, false, false);
+    try (Portal portal = new Portal(session, new Command(fetch, "FETCH"))) {
+      String tag = portal.execute(limit, input, writer);
+      writer.endExecution(tag == null ? null : tag.replace("FETCH", "SELECT"));
+    }
+  }
+
+  Optional<Portal> findPortal(String name) {
+    return Optional.ofNullable(portals.get(name));
+  }
+
+  void closePortal(String name) {
+    forget(portals, name);
   }
 
   void close(FrontendMessage message) {

@@ -15,6 +15,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.session.Command;
 import org.geoquilt.session.Session;
 import org.geoquilt.session.query.Cursor;
+import org.geoquilt.session.query.Portals;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.StatementDescription;
@@ -123,6 +124,22 @@ final class Portal implements AutoCloseable {
           } catch (IOException broken) {
             throw new UncheckedIOException(broken);
           }
+        });
+  }
+
+  /** Lets FETCH and MOVE read on from where Execute has stopped. */
+  Portals.Open asCursor() {
+    if (!(command.statement() instanceof Statement.Query
+        && result instanceof StatementResult.Rows rows)) {
+      throw SqlException.unsupported(
+          "FETCH or MOVE in a portal whose query has effects and has not begun, or that has no query");
+    }
+    return new Portals.Open(
+        cursor,
+        new StatementDescription(List.of(), rows.columns(), rows.origins()),
+        () -> {
+          resumption.run();
+          executed = true;
         });
   }
 

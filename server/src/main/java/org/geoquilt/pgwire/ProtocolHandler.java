@@ -22,6 +22,7 @@ import org.geoquilt.session.SessionListener;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.session.dml.ChangeResult;
+import org.geoquilt.session.query.Portals;
 import org.geoquilt.session.state.GatewayServices;
 import org.geoquilt.session.state.StatementObserver;
 import org.geoquilt.session.statement.Notice;
@@ -305,6 +306,21 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   @Override
   public boolean replaceLastResult(ChangeResult result) {
     return session.interruptibly(() -> unsent.isPresent() && unsent.get().replace(result));
+  }
+
+  @Override
+  public boolean hasPortal(String name) {
+    return extended.findPortal(name).isPresent();
+  }
+
+  @Override
+  public Optional<Portals.Open> findPortal(String name) {
+    return extended.findPortal(name).map(Portal::asCursor);
+  }
+
+  @Override
+  public void closePortal(String name) {
+    extended.closePortal(name);
   }
 
   @Override

@@ -2,10 +2,8 @@ package org.geoquilt.pgwire;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -23,7 +21,6 @@ final class SessionRegistry {
 
   private final Map<CancelKey, Entry> open = new HashMap<>();
   private final Multiset<String> users = HashMultiset.create();
-  private final SecureRandom random = new SecureRandom();
 
   private record Entry(String user, ProtocolHandler handler) {}
 
@@ -40,7 +37,7 @@ final class SessionRegistry {
     if (full) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
     }
-    CancelKey key = new CancelKey(handler.session().pid(), random.nextInt());
+    CancelKey key = new CancelKey(handler.session().pid(), handler.session().cancelSecret());
     open.put(key, new Entry(access.name(), handler));
     users.add(access.name());
     return key;
@@ -56,13 +53,5 @@ final class SessionRegistry {
 
   synchronized void dismissAll() {
     open.values().forEach(entry -> entry.handler.dismiss());
-  }
-
-  void cancel(CancelKey key) {
-    find(key).ifPresent(entry -> entry.handler.session().cancel());
-  }
-
-  private synchronized Optional<Entry> find(CancelKey key) {
-    return Optional.ofNullable(open.get(key));
   }
 }

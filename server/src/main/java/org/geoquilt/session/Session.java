@@ -75,7 +75,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     this.client = client;
     this.access = access;
     this.memory = new SessionMemory(access.name(), services.catalog().users().known().loginCount());
-    this.cursors = new Cursors(memory);
+    this.cursors = new Cursors(memory, client);
     this.temporaryTables = new TemporaryTables(services.sweeper());
     this.settings = new Settings(startup, access);
     String application = settings.get(Setting.APPLICATION_NAME);
@@ -127,6 +127,10 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public int pid() {
     return backend.pid();
+  }
+
+  public int cancelSecret() {
+    return backend.secret();
   }
 
   @Override
@@ -302,6 +306,10 @@ public final class Session implements Backend.Target, AutoCloseable {
 
   public StatementDescription describeCursor(String cursor) {
     return cursors.describe(cursor);
+  }
+
+  public boolean hasCursor(String cursor) {
+    return cursors.isDeclared(cursor);
   }
 
   public void closeCursor(String cursor) {

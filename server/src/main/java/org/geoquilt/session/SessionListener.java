@@ -2,11 +2,12 @@ package org.geoquilt.session;
 
 import org.geoquilt.error.SqlException;
 import org.geoquilt.session.dml.ChangeResult;
+import org.geoquilt.session.query.Portals;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.sql.statement.Statement;
 
 /** What a session tells the protocol that carries it, on the thread that called it unless noted. */
-public interface SessionListener {
+public interface SessionListener extends Portals {
   void notice(Notice notice);
 
   /** Gives a notice that the client should see before its statement has ended. */

@@ -1,5 +1,6 @@
 package org.geoquilt.session.activity;
 
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -19,6 +20,9 @@ public final class Backend {
     void terminate();
   }
 
+  private static final SecureRandom SECRETS = new SecureRandom();
+
+  private final int secret = SECRETS.nextInt();
   private final BackendStatus identity;
   private final Target target;
   private volatile BackendStatus.Work work;
@@ -39,6 +43,11 @@ public final class Backend {
 
   public int pid() {
     return identity.pid();
+  }
+
+  /** Whoever shows this and the session's number may cancel its statement, without a login. */
+  public int secret() {
+    return secret;
   }
 
   String user() {

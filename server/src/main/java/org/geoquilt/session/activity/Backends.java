@@ -51,6 +51,10 @@ public final class Backends {
   /** The user is the session's, in case the number has passed to another. */
   record Order(int pid, String user, Action action) {}
 
+  record CancelRequest(int pid, int secret) {}
+
+  private static final RpcMethod.Unary<CancelRequest, Count> CANCEL =
+      new RpcMethod.Unary<>("session/Cancel", CancelRequest.class, Count.class);
   private static final RpcMethod.Unary<EmptyMessage, Listing> LIST =
       new RpcMethod.Unary<>("session/List", EmptyMessage.class, Listing.class);
   private static final RpcMethod.Unary<OfUser, Count> COUNT =
@@ -74,6 +78,7 @@ public final class Backends {
     server.serve(LIST, _ -> new Listing(own()));
     server.serve(COUNT, asked -> new Count(count(asked.user)));
     server.serve(SIGNAL, order -> new Count(obey(order) ? 1 : 0));
+    server.serve(CANCEL, request -> new Count(cancelHere(request) ? 1 : 0));
   }
 
   /** Lists a session until it is removed. Its number is random, so that gateways need not agree. */
@@ -180,6 +185,26 @@ public final class Backends {
           null,
           e);
     }
+  }
+
+  /**
+   * Serves the protocol's cancel request, which a load balancer may give to any gateway. It returns
+   * once the others have answered, so that it cannot stop the client's next statement.
+   */
+  public void cancel(int pid, int secret) {
+    CancelRequest request = new CancelRequest(pid, secret);
+    if (!cancelHere(request)) {
+      var _ = rpc.callAll(others.get(), CANCEL, request, ANSWER_LIMIT);
+    }
+  }
+
+  private boolean cancelHere(CancelRequest request) {
+    Backend backend = open.get(request.pid);
+    boolean fits = backend != null && backend.secret() == request.secret;
+    if (fits) {
+      backend.target().cancel();
+    }
+    return fits;
   }
 
   private boolean obey(Order order) {

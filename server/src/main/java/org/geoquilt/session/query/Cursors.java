@@ -3,6 +3,7 @@ package org.geoquilt.session.query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -42,16 +43,22 @@ public final class Cursors {
   private final Map<String, Declared> open = new HashMap<>();
 
   private final SessionMemory memory;
+  private final Portals portals;
 
   /** The cursor of a FETCH that has not reached its end. */
   private String interrupted;
 
-  public Cursors(SessionMemory memory) {
+  public Cursors(SessionMemory memory, Portals portals) {
     this.memory = memory;
+    this.portals = portals;
+  }
+
+  public boolean isDeclared(String name) {
+    return open.containsKey(name);
   }
 
   public StatementResult declare(Statement.Declare declare, StatementContext context) {
-    if (open.containsKey(declare.cursor())) {
+    if (open.containsKey(declare.cursor()) || portals.hasPortal(declare.cursor())) {
       throw new SqlException(
           SqlState.DUPLICATE_CURSOR, "cursor \"" + declare.cursor() + "\" already exists");
     }
@@ -88,24 +95,30 @@ public final class Cursors {
   }
 
   public StatementResult fetch(Statement.Fetch fetch, AccessControl access) {
+    Optional<Portals.Open> portal = portals.findPortal(fetch.cursor());
+    if (portal.isPresent()) {
+      portal.get().resumption().run();
+      return fetch(fetch, portal.get().cursor(), portal.get().rows(), false);
+    }
     Declared declared = named(fetch.cursor());
     access.checkCanResume(declared.rights());
-    BatchSource wanted = wanted(fetch, declared.cursor());
+    return fetch(fetch, declared.cursor(), declared.rows(), declared.binary());
+  }
+
+  private StatementResult fetch(
+      Statement.Fetch fetch, Cursor cursor, StatementDescription shown, boolean binary) {
+    BatchSource wanted = wanted(fetch, cursor);
     BatchSource rows =
         () -> {
           interrupted = fetch.cursor();
           Batch batch = wanted.next();
-          declared.cursor().countAsSuspended(memory);
+          cursor.countAsSuspended(memory);
           interrupted = batch == null ? null : interrupted;
           return batch;
         };
     if (!fetch.move()) {
       return new StatementResult.Rows(
-          declared.rows().columns(),
-          declared.rows().origins(),
-          rows,
-          declared.binary(),
-          n -> "FETCH " + n);
+          shown.columns(), shown.origins(), rows, binary, n -> "FETCH " + n);
     }
     long moved = 0;
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -123,11 +136,15 @@ public final class Cursors {
 
   /** Of its rows. It has no parameters any more. */
   public StatementDescription describe(String name) {
-    return named(name).rows();
+    return portals.findPortal(name).map(Portals.Open::rows).orElseGet(() -> named(name).rows());
   }
 
   /** Closes one cursor, or all if the name is null. */
   public void close(String name) {
+    if (name != null && portals.hasPortal(name)) {
+      portals.closePortal(name);
+      return;
+    }
     for (String each : name == null ? List.copyOf(open.keySet()) : List.of(name)) {
       named(each).cursor().close();
       memory.release(open.remove(each).cursor());
