@@ -179,7 +179,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   private static AggregateSignature extreme(Type type) {
     return switch (type) {
       case BOOLEAN, BYTEA, BOX2D, JSON, JSONB, XML, UUID, RECORD, GEOMETRY, GEOGRAPHY -> null;
-      case REGCLASS, REGTYPE, REGNAMESPACE -> of(Type.OID, Type.OID);
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> of(Type.OID, Type.OID);
       default -> of(type, type);
     };
   }

@@ -48,6 +48,9 @@ class OidAliasesTest {
           SELECT to_regclass('none') WHERE false UNION SELECT oid FROM pg_class WHERE relname = 'a'; a
           WITH RECURSIVE r(c) AS (SELECT 'z'::regclass UNION SELECT indexrelid FROM pg_index, r WHERE indrelid = c) SELECT array_agg(c) FROM r; {z,z_pkey}
           SELECT (SELECT relname::regclass FROM pg_class b WHERE b.oid = c.oid) FROM pg_class c WHERE relname = 'a'; a
+          SELECT string_agg(typreceive::text || ' ' || typsend::text, ' ' ORDER BY oid) FROM pg_type WHERE oid IN (23, 1082, 1007) AND typsend <> 0; int4recv int4send array_recv array_send date_recv date_send
+          SELECT typinput, typinput = 'pg_catalog.array_in'::regproc, proname FROM pg_type t JOIN pg_proc p ON p.oid = typreceive WHERE t.oid = 1009; array_in|t|array_recv
+          SELECT 2400::regproc, 'array_recv'::regproc::oid, min(prosupport::text) FROM pg_proc; array_recv|2400|-
           SELECT 0::regclass, 999999::regclass, '23'::regtype; -|999999|integer
           SELECT * FROM (SELECT 'int4'::regtype, 'public'::regnamespace) s; integer|public
           """)

@@ -67,7 +67,7 @@ public final class BinaryFormat {
       case BIGINT, H3INDEX -> in.getLong();
       case TIME -> readTime(in);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE ->
+      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC ->
           throw SqlException.unsupported("a " + type.sqlName() + " as input");
       case REAL -> (double) in.getFloat();
       case DOUBLE -> in.getDouble();
@@ -92,7 +92,8 @@ public final class BinaryFormat {
       case BOOLEAN -> bigEndian((Long) value, 1);
       case SMALLINT -> bigEndian((Long) value, Short.BYTES);
       case INTEGER, OID -> bigEndian((Long) value, Integer.BYTES);
-      case REGCLASS, REGTYPE, REGNAMESPACE -> bigEndian(NamedOid.oid(value), Integer.BYTES);
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC ->
+          bigEndian(NamedOid.oid(value), Integer.BYTES);
       case UUID -> HexFormat.of().parseHex(((String) value).replace("-", ""));
       case JSONB -> (JSONB_VERSION + value).getBytes(UTF_8);
       case RECORD -> throw SqlException.unsupported("a record in the binary format");

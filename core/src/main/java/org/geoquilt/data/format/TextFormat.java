@@ -57,7 +57,7 @@ public final class TextFormat {
       case XML -> Xml.checkedContent(decode(text, from, to));
       case UUID -> parseUuid(text, from, to);
       case RECORD -> throw SqlException.unsupported("a record as input");
-      case REGCLASS, REGTYPE, REGNAMESPACE ->
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC ->
           throw SqlException.unsupported(
               "a " + type.sqlName() + " in this form", "Cast each name to " + type.sqlName() + ".");
       case INT2VECTOR ->
@@ -109,7 +109,7 @@ public final class TextFormat {
           UUID,
           UNKNOWN ->
           value.toString();
-      case REGCLASS, REGTYPE, REGNAMESPACE -> NamedOid.name(value);
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> NamedOid.name(value);
       case INT2VECTOR -> Joiner.on(' ').join((List<?>) value);
       case H3INDEX -> Long.toHexString((Long) value);
       case TIME -> TimeText.printTime((Long) value);

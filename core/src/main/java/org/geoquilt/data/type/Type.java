@@ -56,10 +56,11 @@ public enum Type {
   NAME("name", Storage.OBJECT),
   /** A String of at most one character. */
   CHAR("\"char\"", Storage.OBJECT),
-  /** A String, as {@link NamedOid} describes. So are the next two. */
+  /** A String, as {@link NamedOid} describes. So are the next three. */
   REGCLASS("regclass", Storage.OBJECT),
   REGTYPE("regtype", Storage.OBJECT),
   REGNAMESPACE("regnamespace", Storage.OBJECT),
+  REGPROC("regproc", Storage.OBJECT),
   /** A List of boxed elements, which may be null. Arrays have one dimension and start at 1. */
   SMALLINT_ARRAY(SMALLINT),
   INTEGER_ARRAY(INTEGER),
@@ -88,6 +89,7 @@ public enum Type {
   REGCLASS_ARRAY(REGCLASS),
   REGTYPE_ARRAY(REGTYPE),
   REGNAMESPACE_ARRAY(REGNAMESPACE),
+  REGPROC_ARRAY(REGPROC),
   /** The type of {@code pg_index.indkey}: a {@code smallint[]} that starts at 0. */
   INT2VECTOR("int2vector", SMALLINT),
 
@@ -214,6 +216,8 @@ public enum Type {
       case REGCLASS_ARRAY -> 2210;
       case REGTYPE_ARRAY -> 2211;
       case REGNAMESPACE_ARRAY -> 4090;
+      case REGPROC -> 24;
+      case REGPROC_ARRAY -> 1008;
     };
   }
 
@@ -231,7 +235,7 @@ public enum Type {
   }
 
   public boolean isNamedOid() {
-    return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE;
+    return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE || this == REGPROC;
   }
 
   /**

@@ -178,7 +178,7 @@ public final class OverloadResolver {
   private static Category category(Type type) {
     return switch (type) {
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, OID -> Category.NUMBER;
-      case REGCLASS, REGTYPE, REGNAMESPACE -> Category.NUMBER;
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> Category.NUMBER;
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR -> Category.STRING;
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> Category.TIME;
       case GEOMETRY, GEOGRAPHY, BOX2D -> Category.SHAPE;

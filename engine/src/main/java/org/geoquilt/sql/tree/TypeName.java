@@ -68,6 +68,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("regclass", Type.REGCLASS),
           entry("regtype", Type.REGTYPE),
           entry("regnamespace", Type.REGNAMESPACE),
+          entry("regproc", Type.REGPROC),
           entry("int2vector", Type.INT2VECTOR),
           entry("name", Type.NAME),
           entry("char", Type.CHAR));

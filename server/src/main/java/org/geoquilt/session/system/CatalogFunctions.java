@@ -85,10 +85,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
       case "regtype" -> new OidAliases(database).regtype(argument(0));
       case "to_regtype" -> new OidAliases(database).toRegtype(argument(0));
       case "regnamespace" -> new OidAliases(database).regnamespace(argument(0));
-      case "regproc" ->
-          argument(0).type() == Type.OID
-              ? Expressions.cast(argument(0), Type.TEXT)
-              : text(identifiers().getLast());
+      case "regproc" -> new OidAliases(database).regproc(argument(0));
       default -> postgis(function);
     };
   }
@@ -293,10 +290,6 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
 
   private static Stream<Object[]> types(Function<Type, Object[]> row) {
     return CatalogType.ALL.stream().map(row);
-  }
-
-  private List<String> identifiers() {
-    return identifiers(argument(0) instanceof Constant(String name, Type _) ? name : "");
   }
 
   /** The parts of a dotted name. */

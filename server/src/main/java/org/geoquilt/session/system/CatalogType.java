@@ -40,7 +40,7 @@ public final class CatalogType {
     return switch (type) {
       case BOOLEAN, CHAR -> 1;
       case SMALLINT -> 2;
-      case INTEGER, REAL, DATE, OID, REGCLASS, REGTYPE, REGNAMESPACE -> 4;
+      case INTEGER, REAL, DATE, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> 4;
       case BIGINT, DOUBLE, TIME, TIMESTAMP, TIMESTAMPTZ, H3INDEX -> 8;
       case INTERVAL, UUID -> 16;
       case NAME -> 64;

@@ -27,7 +27,7 @@ final class EmptyCatalogs {
       pg_opclass: oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid,
         opcdefault bool;
       pg_operator: oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid,
-        oprright oid, oprcode oid;
+        oprright oid, oprcode regproc;
       pg_opfamily: oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid;
       pg_partitioned_table: partrelid oid, partstrat char, partclass _oid;
       pg_publication: oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool,

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
- * The casts of a name or a number to {@code regclass}, {@code regtype} and {@code regnamespace}.
+ * The casts of a name or a number to {@code regclass}, {@code regtype}, {@code regnamespace} and
+ * {@code regproc}.
  */
 record OidAliases(SystemCatalog database) {
   /** An object, the name that it prints, and the usual ways to write that. */
@@ -91,6 +93,32 @@ record OidAliases(SystemCatalog database) {
                         List.of(Quoting.nameIfNeeded(each.getKey()), Quoting.name(each.getKey()))))
             .toList(),
         this::requireSchema);
+  }
+
+  Expr regproc(Expr given) {
+    List<Known> all =
+        new PgFunctions(database)
+            .names()
+            .map(
+                each ->
+                    new Known(each.oid(), each.shown(), List.of(each.shown(), each.qualified())))
+            .toList();
+    return cast(given, Type.REGPROC, all, name -> requireFunction(name, all));
+  }
+
+  private static long requireFunction(String name, List<Known> all) {
+    String spelling =
+        String.join(
+            ".", Lists.transform(CatalogFunctions.identifiers(name), Quoting::nameIfNeeded));
+    List<Known> found = all.stream().filter(each -> each.spellings.contains(spelling)).toList();
+    if (found.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + name + "\"");
+    } else if (found.isEmpty()) {
+      // Most built-in functions have no row in pg_proc, and so no OID.
+      throw SqlException.unsupported("a regproc of \"" + name + "\", which pg_proc does not list");
+    }
+    return found.getFirst().oid;
   }
 
   private static Expr cast(Expr given, Type type, List<Known> all, ToLongFunction<String> lookUp) {

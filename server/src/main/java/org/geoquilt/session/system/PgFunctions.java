@@ -45,13 +45,13 @@ record PgFunctions(SystemCatalog database) {
             proretset bool, pronargs int2, prorettype oid, proargtypes text, proacl _text,
             provolatile char, proisstrict bool, prosrc text, probin text=null, prosecdef bool=f,
             proconfig _text=null, procost float4=100, prorows float4=0, proleakproof bool=f,
-            protrftypes _oid=null, proparallel char=u, prosupport text=-
+            protrftypes _oid=null, proparallel char=u, prosupport regproc=0
             """,
             () ->
                 Streams.concat(
                     Stream.<Object[]>of(
                         builtIn(PgTypes.POSTGIS_VERSION_OID, "postgis_version", TableName.PUBLIC)),
-                    PgTypes.receivers().entrySet().stream()
+                    PgTypes.functions().entrySet().stream()
                         .map(each -> builtIn(each.getKey(), each.getValue(), Schema.PG_CATALOG)),
                     all().map(this::describe))),
         new SystemView(
@@ -62,6 +62,32 @@ record PgFunctions(SystemCatalog database) {
             lanplcallfoid oid=0, laninline oid=0, lanvalidator oid=0, lanacl _text=null
             """,
             () -> Stream.of(row(INTERNAL_LANGUAGE, "internal"), row(SQL_LANGUAGE, "sql"))));
+  }
+
+  /** A function of {@code pg_proc}, as a {@code regproc} shows it and with its schema. */
+  record Named(long oid, String shown, String qualified) {}
+
+  Stream<Named> names() {
+    return Streams.concat(
+        Stream.of(named(PgTypes.POSTGIS_VERSION_OID, TableName.PUBLIC, "postgis_version")),
+        PgTypes.functions().entrySet().stream()
+            .map(each -> named(each.getKey(), Schema.PG_CATALOG, each.getValue())),
+        all()
+            .map(
+                each ->
+                    named(
+                        Oids.shown(each.oid()),
+                        database.namespace().schemaOf(each).name(),
+                        each.bareName())));
+  }
+
+  private static Named named(long oid, String schema, String name) {
+    String bare = Quoting.nameIfNeeded(name);
+    String qualified = Quoting.nameIfNeeded(schema) + "." + bare;
+    return new Named(
+        oid,
+        List.of(Schema.PG_CATALOG, TableName.PUBLIC).contains(schema) ? bare : qualified,
+        qualified);
   }
 
   Stream<UserFunction> all() {

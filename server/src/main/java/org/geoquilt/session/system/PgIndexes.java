@@ -82,7 +82,7 @@ record PgIndexes(SystemCatalog database) {
         new SystemView(
             "pg_catalog",
             "pg_am",
-            "oid oid, amname name, amhandler oid=0, amtype char=i",
+            "oid oid, amname name, amhandler regproc=0, amtype char=i",
             () ->
                 METHOD_OIDS.entrySet().stream()
                     .sorted(Map.Entry.comparingByValue())

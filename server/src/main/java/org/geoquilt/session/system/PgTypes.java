@@ -3,10 +3,12 @@ package org.geoquilt.session.system;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Schema;
+import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.sql.tree.TableName;
 
@@ -17,11 +19,22 @@ record PgTypes(SystemCatalog database) {
 
   static final long C_COLLATION_OID = 950;
 
-  /** Npgsql knows an array type by this function. */
-  private static final long ARRAY_RECV_OID = 2400;
-
   /** PostgreSQL leaves this range of OIDs free. */
-  private static final long FIRST_RECEIVER_OID = 9000;
+  private static final long FIRST_FUNCTION_OID = 9000;
+
+  /** The functions that convert a type's values. Drivers choose a codec by their names. */
+  private enum Conversion {
+    IN(750),
+    OUT(751),
+    RECV(2400),
+    SEND(2401);
+
+    final long oidForArrays;
+
+    Conversion(long oidForArrays) {
+      this.oidForArrays = oidForArrays;
+    }
+  }
 
   List<SystemView> views() {
     return List.of(
@@ -31,8 +44,9 @@ record PgTypes(SystemCatalog database) {
             """
             oid oid, typname name, typnamespace oid, typowner oid=10, typlen int2, typbyval bool,
             typtype char, typcategory char, typispreferred bool=f, typisdefined bool=t,
-            typdelim char, typrelid oid=0, typelem oid, typarray oid, typinput text,
-            typreceive oid, typalign char=i, typstorage char=p, typnotnull bool=f,
+            typdelim char, typrelid oid=0, typelem oid, typarray oid, typinput regproc,
+            typoutput regproc, typreceive regproc, typsend regproc,
+            typalign char=i, typstorage char=p, typnotnull bool=f,
             typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid=0,
             typdefault text=null, typacl _text=null
             """,
@@ -57,16 +71,46 @@ record PgTypes(SystemCatalog database) {
     return type.element() != null && type != Type.INT2VECTOR;
   }
 
-  private static long receiverOid(Type type) {
-    return isArray(type) ? ARRAY_RECV_OID : FIRST_RECEIVER_OID + CatalogType.ALL.indexOf(type);
+  /** Returns a {@code regproc}. PostgreSQL's oldest types have no underscore in these names. */
+  private static String function(Type type, Conversion conversion) {
+    String suffix = conversion.name().toLowerCase(Locale.ROOT);
+    if (isArray(type)) {
+      return NamedOid.of(conversion.oidForArrays, "array_" + suffix);
+    } else if (type == Type.BOX2D
+        && (conversion == Conversion.RECV || conversion == Conversion.SEND)) {
+      return NamedOid.among(List.of(), 0);
+    }
+    boolean isOld =
+        type.isInteger()
+            || type.isString()
+            || type.isNamedOid()
+            || List.of(
+                    Type.BOOLEAN,
+                    Type.REAL,
+                    Type.DOUBLE,
+                    Type.BYTEA,
+                    Type.OID,
+                    Type.INT2VECTOR,
+                    Type.UNKNOWN)
+                .contains(type);
+    List<Conversion> all = List.of(Conversion.values());
+    return NamedOid.of(
+        FIRST_FUNCTION_OID
+            + (long) all.size() * CatalogType.ALL.indexOf(type)
+            + all.indexOf(conversion),
+        CatalogType.name(type) + (isOld ? "" : "_") + suffix);
   }
 
-  /** Returns the name of each function in {@code typreceive}, by its OID. */
-  static Map<Long, String> receivers() {
+  /** Returns the name of each function that {@code pg_type} refers to, by its OID. */
+  static Map<Long, String> functions() {
     Map<Long, String> names = new TreeMap<>();
     for (Type type : CatalogType.ALL) {
-      names.put(receiverOid(type), isArray(type) ? "array_recv" : CatalogType.name(type) + "recv");
+      for (Conversion conversion : Conversion.values()) {
+        String function = function(type, conversion);
+        names.put(NamedOid.oid(function), NamedOid.name(function));
+      }
     }
+    names.remove(0L);
     return names;
   }
 
@@ -84,15 +128,17 @@ record PgTypes(SystemCatalog database) {
         scalar.isSpatial() ? ":" : ",",
         type.element() == null ? 0 : scalar.oid(),
         CatalogType.arrayOid(type),
-        isArray(type) ? "array_in" : CatalogType.name(type) + "in",
-        receiverOid(type));
+        function(type, Conversion.IN),
+        function(type, Conversion.OUT),
+        function(type, Conversion.RECV),
+        function(type, Conversion.SEND));
   }
 
   private static String category(Type type) {
     return switch (type) {
       case BOOLEAN -> "B";
       case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID -> "N";
-      case REGCLASS, REGTYPE, REGNAMESPACE -> "N";
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> "N";
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       default -> type.isString() ? "S" : type.element() != null ? "A" : "U";

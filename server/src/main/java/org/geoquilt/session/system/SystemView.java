@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.sql.planner.VirtualTable;
@@ -55,6 +56,8 @@ public record SystemView(
       Field field = fields.get(i);
       if (field.constant() == null) {
         row[i] = box(given[next++]);
+      } else if (field.column().type().isNamedOid()) {
+        row[i] = NamedOid.among(List.of(), Long.parseLong(field.constant()));
       } else if (!field.constant().equals("null")) {
         row[i] = TextFormat.parse(field.column().type(), field.constant());
       }

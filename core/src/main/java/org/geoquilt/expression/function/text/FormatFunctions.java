@@ -22,7 +22,7 @@ public final class FormatFunctions {
   public static void defineIn(FunctionRegistry registry) {
     registry.defineVariadic("format", TEXT, row -> row.get(0) == null ? null : format(row));
     registry.define("quote_literal", TEXT).returns(TEXT, row -> quoteLiteral(row.text(0)));
-    for (Type type : List.of(Type.REGCLASS, Type.REGTYPE, Type.REGNAMESPACE)) {
+    for (Type type : List.of(Type.REGCLASS, Type.REGTYPE, Type.REGNAMESPACE, Type.REGPROC)) {
       registry.define("quote_literal", type).returns(TEXT, row -> quoteLiteral(row.printed(0)));
     }
     registry.define("quote_ident", TEXT).returns(TEXT, row -> Quoting.nameIfNeeded(row.text(0)));
