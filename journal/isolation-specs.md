@@ -25,3 +25,25 @@ Twelve of the refused specs were also played with `REPEATABLE READ` in place of 
 Only the `MERGE` stored other rows without an error. That [has been mended](bugs/waiting-merge-runs-again-whole.md).
 
 The specs found less than [the seeded schedules](table-locks.md) and the independent tests did. They showed none of the bugs of rechecks that those found.
+
+## The run for release 0.5
+
+Another throwaway driver played the same specs on release 0.4, and again after [the fix of upserts](bugs/upsert-fails-on-an-outdated-row.md). It also compared all tables at the end of each permutation.
+It took at most 70 permutations of a spec, and set aside one in which Geoquilt gave 0A000, 42P01, 42883 or 42601. So `truncate-conflict` and some others of the first run were left out.
+
+Of the 110 permutations that ran after the fix, none stored other rows without an error. The `MERGE` that differed above now gives 23505.
+
+| permutations | specs | outcome |
+|---|---|---|
+| 79 | among others `eval-plan-qual`, `insert-conflict-*` and `merge-*` | They are the same in every step |
+| 3 | `merge-insert-update` | Only the `COMMIT` of the failed block differs, [on purpose](commit-of-a-failed-block.md) |
+| 13 | `eval-plan-qual` and three others | They are void, since they need a system column such as `ctid`, or a setting that Geoquilt lacks |
+| 5 | `reindex-concurrently` | Geoquilt does not wait |
+| 6 | `ddl-dependency-locking`, `intra-grant-inplace` | The commit gives 40001 where PostgreSQL waits |
+| 4 | `sequence-ddl` | `nextval` does not wait for an open `ALTER SEQUENCE`, and draws by the committed definition |
+
+Release 0.4 gave the same, but for one 42703 that [is now 42883](bugs/unknown-function-in-from-is-an-unknown-column.md).
+The 35 specs that name `SERIALIZABLE` were also played with `REPEATABLE READ` in its place, up to ten permutations each. Of 141 that ran, 122 were the same, seven differed in that `COMMIT`, and two were void.
+The other ten were marked as different because the driver printed the two servers' names of UTC differently; the one that I read had the same rows. On release 0.4, `READ COMMITTED` gave the same counts.
+
+The specs showed neither bug of upserts that the project's own cases had found: none of those that can run makes `DO UPDATE` fail on the old row.

@@ -8,4 +8,4 @@
 
 **Cost.** A cast to `regproc` used to give text for any name. It now gives 0A000 for a function that `pg_proc` does not list, as most built-in ones are not. A function's name is looked up and shown as if the search path were `public`.
 
-**Test.** `OidAliasesTest`.
+**Test.** `OidAliasesTest`. The driver itself, release 0.11, read numbers, text, times and arrays as Arrow types, and ingested a table. It gave `json` and `geometry` as bytes.
