@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
@@ -76,7 +77,7 @@ class SharedNamesTest {
   }
 
   private static void cancel(int pid, int secret) throws IOException {
-    try (Socket socket = new Socket("127.0.0.1", CLUSTER.port(2))) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(2))) {
       DataOutputStream request = new DataOutputStream(socket.getOutputStream());
       for (int word : new int[] {4 * Integer.BYTES, CANCEL_REQUEST, pid, secret}) {
         request.writeInt(word);
