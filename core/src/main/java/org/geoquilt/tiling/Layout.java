@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
@@ -187,6 +189,16 @@ public final class Layout {
   /** The workers that have any replica. */
   public Set<String> workers() {
     return rangesByWorker().keySet();
+  }
+
+  /** Returns the other workers that hold any of a worker's tiles. */
+  public Set<String> mirrorsOf(String worker) {
+    return replicaSets().stream()
+        .map(ReplicaSet::replicas)
+        .filter(replicas -> replicas.contains(worker))
+        .flatMap(List::stream)
+        .filter(other -> !other.equals(worker))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public double weight() {

@@ -14,6 +14,7 @@ import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.replication.LayerService;
 import org.geoquilt.cluster.replication.RimFetch;
 import org.geoquilt.cluster.replication.SegmentService;
+import org.geoquilt.cluster.replication.StaggeredMerges;
 import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.RimCache;
 import org.geoquilt.cluster.worker.TaskService;
@@ -88,7 +89,13 @@ public final class Worker {
                 node.catalog()::latest));
     node.repeatRarely("save indexes", SWEEP_PAUSE, warmUp::saveIndexes);
     node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp));
-    node.own(new LayerService(store, node.server(), tasks::isBusy, warmUp));
+    StaggeredMerges turns =
+        StaggeredMerges.serve(
+            node.server(),
+            node.client(),
+            () -> node.catalog().latest().layout().mirrorsOf(node.name()),
+            tasks::cpu);
+    node.own(new LayerService(store, node.server(), tasks::isBusy, turns, warmUp));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);

@@ -255,6 +255,11 @@ public final class LayerCompactor {
    * While one thread is in a long merge, another that calls this merges the newer layers.
    */
   public void mergeSynced(Runnable pause) {
+    mergeSynced(MergeTurns.ALWAYS, pause);
+  }
+
+  /** The same, but a merge waits for its turn unless the disk is short of space. */
+  public void mergeSynced(MergeTurns turns, Runnable pause) {
     rests.values().removeIf(rest -> rest.until - set.now() <= 0);
     for (TableLayers table : set.tables()) {
       if (!table.settled && table.checkpoint != null) {
@@ -267,7 +272,7 @@ public final class LayerCompactor {
                 && !keepsSurplus(table)
                 && !merging.containsKey(table.storage)
                 && !rests.containsKey(table.storage);
-        merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), pause);
+        merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), turns, pause);
       }
     }
   }
@@ -289,6 +294,7 @@ public final class LayerCompactor {
           table,
           () -> table.checkpoint,
           MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.BY_SIZE),
+          MergeTurns.ALWAYS,
           pause);
     }
     return !merging.containsKey(storage);
@@ -306,16 +312,21 @@ public final class LayerCompactor {
         table,
         () -> table.checkpoint == null ? copied : assigned.isEmpty() ? table.checkpoint : null,
         policy,
+        MergeTurns.ALWAYS,
         pause);
   }
 
   /** Asks for the order before each merge, and stops if that is null. */
   private void merge(
-      TableLayers table, Supplier<TableCheckpoint> order, MergePolicy policy, Runnable pause) {
+      TableLayers table,
+      Supplier<TableCheckpoint> order,
+      MergePolicy policy,
+      MergeTurns turns,
+      Runnable pause) {
     try {
       // Each merge leaves fewer layers or rows. The limit is for a feed that keeps adding some.
       int left = table.synced.size() + 2;
-      while (left > 0 && mergeOnce(table, order.get(), policy, pause)) {
+      while (left > 0 && mergeOnce(table, order.get(), policy, turns, pause)) {
         left--;
       }
     } catch (SqlException e) {
@@ -325,34 +336,49 @@ public final class LayerCompactor {
   }
 
   private boolean mergeOnce(
-      TableLayers table, TableCheckpoint checkpoint, MergePolicy policy, Runnable pause) {
+      TableLayers table,
+      TableCheckpoint checkpoint,
+      MergePolicy policy,
+      MergeTurns turns,
+      Runnable pause) {
     MergePlan plan;
+    long bytes;
     synchronized (merging) {
       plan = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
       if (plan == null) {
         return false;
       }
+      bytes = plan.bytes(files);
       merging.put(table.storage, plan.rewrite().layer().through());
     }
     long began = set.now();
     try {
-      store.install(checkpoint.log(), List.of(plan.execute(files, pause)));
-      return true;
+      Runnable work = () -> store.install(checkpoint.log(), List.of(plan.execute(files, pause)));
+      if (turns.tryRun(files.isShortOfSpace() ? 0 : bytes, work)) {
+        return true;
+      }
     } catch (RuntimeException | OutOfMemoryError e) {
       long rest =
           Math.clamp(REST_RATIO * (set.now() - began), REST.toNanos(), LONGEST_REST.toNanos());
-      rests.put(table.storage, new Rest(set.now() + rest, plan.bytes(files) / SMALLER_RATIO));
+      rests.put(table.storage, new Rest(set.now() + rest, bytes / SMALLER_RATIO));
       throw e;
     } finally {
       merging.remove(table.storage, plan.rewrite().layer().through());
     }
+    // It is not this merge's turn, but a much smaller one need not wait with it.
+    table.settled = false;
+    return bytes / SMALLER_RATIO < policy.mostBytes()
+        && mergeOnce(table, checkpoint, policy.upTo(bytes / SMALLER_RATIO), turns, pause);
   }
 
   private Optional<MergePlan> choose(
       TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
     ChangeLog log = checkpoint.log();
     long busyThrough = merging.get(table.storage).stream().reduce(0L, Math::max);
-    long mostBytes = rests.getOrDefault(table.storage, new Rest(0, Long.MAX_VALUE)).mostBytes;
+    long mostBytes =
+        Math.min(
+            policy.mostBytes(),
+            rests.getOrDefault(table.storage, new Rest(0, Long.MAX_VALUE)).mostBytes);
     LayerMap map = set.map(log, false);
     KeyRanges whole = KeyRanges.ALL.minus(map.unlayered(KeyRanges.ALL));
     List<Layer> slices =

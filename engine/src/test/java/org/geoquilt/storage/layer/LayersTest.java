@@ -146,6 +146,24 @@ class LayersTest {
   }
 
   @Test
+  void testMergeThatIsRefusedItsTurnIsMadeLater() throws IOException {
+    try (ThreeStores stores = new ThreeStores(2, false)) {
+      for (int load = 0; load < 12; load++) {
+        stores.load();
+        stores.checkpoint(stores.first(), KeyRanges.ALL);
+      }
+      int unmerged = TestLayers.segmentFiles(stores.path(0)).size();
+      stores.first().compactor().mergeSynced((_, _) -> false, () -> {});
+      assertThat(TestLayers.segmentFiles(stores.path(0))).hasSize(unmerged);
+      assertThat(stores.first().compactor().isSettled()).isFalse();
+
+      stores.first().compactor().mergeSynced(MergeTurns.ALWAYS, () -> {});
+      assertThat(TestLayers.segmentFiles(stores.path(0))).hasSizeLessThan(unmerged);
+      assertThat(stores.check(stores.first(), stores.history.latest())).isPositive();
+    }
+  }
+
+  @Test
   void testLoggedSegmentIsReleasedOnlyOnceACheckpointHasItsRows() throws IOException {
     try (ThreeStores stores = new ThreeStores(3, false)) {
       AtomicInteger released = new AtomicInteger();

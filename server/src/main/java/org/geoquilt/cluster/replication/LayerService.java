@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.layer.MergeTurns;
 import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ public final class LayerService implements AutoCloseable {
 
   private final SegmentStore store;
   private final WarmUpListener warmUp;
+  private final MergeTurns turns;
   private final BooleanSupplier coresAreBusy;
   private final ExecutorService checkpointers =
       SegmentService.threads("checkpoint-", CHECKPOINT_THREADS);
@@ -46,7 +48,12 @@ public final class LayerService implements AutoCloseable {
   private final Thread timer = Thread.ofVirtual().name("merge").unstarted(this::keepMerging);
 
   public LayerService(
-      SegmentStore store, RpcServer server, BooleanSupplier coresAreBusy, WarmUpListener warmUp) {
+      SegmentStore store,
+      RpcServer server,
+      BooleanSupplier coresAreBusy,
+      MergeTurns turns,
+      WarmUpListener warmUp) {
+    this.turns = turns;
     this.warmUp = warmUp;
     this.store = store;
     this.coresAreBusy = coresAreBusy;
@@ -97,7 +104,7 @@ public final class LayerService implements AutoCloseable {
       while (true) {
         Thread.sleep(MERGE_PAUSE);
         if (mergers.getQueue().isEmpty() && !store.compactor().isSettled()) {
-          mergers.execute(() -> attempt(() -> store.compactor().mergeSynced(pause())));
+          mergers.execute(() -> attempt(() -> store.compactor().mergeSynced(turns, pause())));
         }
       }
     } catch (InterruptedException | RejectedExecutionException _) {

@@ -206,13 +206,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /** If no mirror is warm and has had queries, staying away from them would help nobody. */
   private void replayMirrors(Runnable checkpoint) {
     Snapshot snapshot = latest.get();
-    List<String> mirrors =
-        snapshot.layout().touching(ownKeys(snapshot)).stream()
-            .flatMap(tile -> tile.replicas().stream())
-            .filter(other -> !other.equals(worker))
-            .distinct()
-            .toList();
-    List<Plan> plans = TaskReplay.fetch(rpc, mirrors, snapshot);
+    List<Plan> plans = TaskReplay.fetch(rpc, snapshot.layout().mirrorsOf(worker), snapshot);
     if (!plans.isEmpty()) {
       while (!store.held(latest.get().logs()).contains(ownKeys(latest.get()))) {
         checkpoint.run();
