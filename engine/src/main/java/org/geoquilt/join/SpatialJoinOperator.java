@@ -1,10 +1,13 @@
 package org.geoquilt.join;
 
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
@@ -20,6 +23,7 @@ import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.operator.hashjoin.JoinOutput;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -41,6 +45,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
   private final Map<Metric, Neighbourhood> neighbourhoods = new EnumMap<>(Metric.class);
+  private final Map<Segment, Boolean> windowed = new HashMap<>();
   private LookupSource side;
   private HaloJoin halo;
 
@@ -133,6 +138,26 @@ public final class SpatialJoinOperator implements AutoCloseable {
         && SemiJoinReduction.reduce(probes, candidates, plan, side(), task.context);
   }
 
+  /**
+   * Notes whether the scan that feeds this join keeps just those of a segment's points that match
+   * the side's one row. If it always has, they are not tested again.
+   */
+  public void noteWindow(Segment points, boolean isApplied) {
+    windowed.merge(points, isApplied, Boolean::logicalAnd);
+  }
+
+  private Iterator<CandidatePairs> pairs(Batch batch) {
+    return !windowed.isEmpty()
+            && plan.probe().geometry() instanceof Expr.Input(int column, _)
+            && batch.column(column) instanceof StoredColumn points
+            && windowed.getOrDefault(points.segment, false)
+        ? side()
+            .indexes()
+            .getFirst()
+            .expand(RowNumbers.range(0, batch.size()), new int[batch.size()])
+        : dispatcher.pairs(batch);
+  }
+
   /** The joined rows. Closing them closes the input, but not this operator. */
   public BatchSource probeWith(BatchSource rows) {
     BatchSource input = plan.side() instanceof JoinSide.IndexedSide ? coalesced(rows) : rows;
@@ -148,7 +173,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
             return null;
           }
           if (batch.size() > 0) {
-            joined = joinOutput.join(batch, dispatcher.pairs(batch));
+            joined = joinOutput.join(batch, pairs(batch));
             output = joined.next();
           }
         }

@@ -23,7 +23,6 @@ import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.CoordinateWindow;
 import org.geoquilt.optimizer.rule.DisjunctionFilters;
 import org.geoquilt.optimizer.rule.DisjunctiveJoins;
-import org.geoquilt.optimizer.rule.EagerAggregation;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
 import org.geoquilt.optimizer.rule.JoinedValuesFilter;
 import org.geoquilt.optimizer.rule.LateProjection;
@@ -78,7 +77,7 @@ public final class Optimizer {
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     Plan divided =
         new HolisticRewrites(estimates, limits.gatherRows(), keyCounts::appliesTo).rewrite(ordered);
-    return keyCounts.rewrite(distribute(EagerAggregation.rewrite(divided, estimates), snapshot));
+    return keyCounts.rewrite(distribute(divided, snapshot));
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

@@ -35,6 +35,9 @@ public record AggregateCall(
    */
   public static final String COUNT_OF_KEYS = "count_of_keys";
 
+  /** The sum of counts, which is 0 for no rows. Only the optimiser calls it. */
+  public static final String WEIGHTED_COUNT = "weighted_count";
+
   /** The input columns that it reads, each once. */
   public List<Integer> columns() {
     return Stream.of(arguments.stream(), order.stream().map(SortKey::column), Stream.of(filter))

@@ -2,6 +2,7 @@ package org.geoquilt.plan;
 
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -57,7 +58,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
   public static boolean isOrderInsensitive(String name) {
     return switch (name) {
       case "count",
-          PreAggregate.WEIGHTED_COUNT,
+          AggregateCall.WEIGHTED_COUNT,
           "sum",
           "avg",
           "min",

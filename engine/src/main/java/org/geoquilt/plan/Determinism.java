@@ -83,11 +83,9 @@ public final class Determinism {
   /** Whether one operator gives the same rows each time, if its inputs do. */
   public static boolean isRepeatableStep(Plan step) {
     return switch (step) {
-      // Pre-aggregated rows differ, but the groups that they are added to do not. So it is with the
-      // rows that a group limit need not have kept.
+      // The rows that a group limit need not have kept may differ, but no result does.
       case Values _,
           SharedPlan _,
-          PreAggregate _,
           Union _,
           Generate _,
           GroupLimit _,
@@ -114,7 +112,7 @@ public final class Determinism {
     };
   }
 
-  private static boolean isRepeatable(JoinEdge edge) {
+  static boolean isRepeatable(JoinEdge edge) {
     return canMove(edge.residual())
         && canMove(edge.probe())
         && isRepeatable(edge.side().asPlan())

@@ -61,6 +61,10 @@ public record JoinEdge(
     return new JoinEdge(kind, probe, predicate, side, residual, other);
   }
 
+  JoinEdge withResidual(Expr other) {
+    return new JoinEdge(kind, probe, predicate, side, other, strategy);
+  }
+
   public JoinEdge withSide(JoinSide other) {
     return new JoinEdge(kind, probe, predicate, other, residual, strategy);
   }

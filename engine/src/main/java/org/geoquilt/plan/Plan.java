@@ -14,7 +14,6 @@ public sealed interface Plan
         DistributedPlan,
         Fence,
         Filter,
-        PreAggregate,
         Generate,
         GroupLimit,
         IterativeDeepening,

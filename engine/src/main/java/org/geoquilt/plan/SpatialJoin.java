@@ -1,5 +1,7 @@
 package org.geoquilt.plan;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -17,15 +19,18 @@ public record SpatialJoin(Plan input, JoinEdge edge) implements Plan {
 
   @Override
   public List<Plan> inputs() {
-    Stream<Plan> broadcast =
-        edge.side()
-            .withNested()
-            .flatMap(
-                side ->
-                    side instanceof JoinSide.BroadcastSide relation
-                        ? Stream.of(relation.rows())
-                        : Stream.empty());
-    return Stream.concat(Stream.of(input), broadcast).toList();
+    List<Plan> inputs = new ArrayList<>(2);
+    inputs.add(input);
+    addBroadcastRows(edge.side(), inputs);
+    return Collections.unmodifiableList(inputs);
+  }
+
+  private static void addBroadcastRows(JoinSide side, List<Plan> rows) {
+    switch (side) {
+      case JoinSide.BroadcastSide relation -> rows.add(relation.rows());
+      case JoinSide.IndexedSide table ->
+          table.edges().forEach(each -> addBroadcastRows(each.side(), rows));
+    }
   }
 
   @Override

@@ -145,6 +145,14 @@ public final class StoredColumn extends LazyVector {
     return havePlaces(least) ? bounds : null;
   }
 
+  private int leastRow() {
+    int least = Integer.MAX_VALUE;
+    for (int row : rows) {
+      least = Math.min(least, row);
+    }
+    return least;
+  }
+
   /** Whether all rows from this one on surely have a place; those that have none come first. */
   private boolean havePlaces(int least) {
     return least >= 0 && least < segment.rows() && !Grid.mayBePlaceless(segment.homeKey(least));
@@ -187,12 +195,12 @@ public final class StoredColumn extends LazyVector {
       PointColumn points = asPoints();
       return points == null ? null : new DoubleVector(axis == 0 ? points.x() : points.y());
     }
-    if (boundsOfPoints() == null) {
+    if (!havePlaces(leastRow())) {
       return null;
     }
-    double[][] ordinates = new double[2][rows.length];
-    segment.readPoints(rows, ordinates[0], ordinates[1]);
-    return new DoubleVector(ordinates[axis]);
+    double[] ordinates = new double[rows.length];
+    segment.readOrdinates(rows, axis, ordinates);
+    return new DoubleVector(ordinates);
   }
 
   @Override
@@ -201,7 +209,7 @@ public final class StoredColumn extends LazyVector {
       plain = plain == null && isPoints() ? segment.plainPoints(column, rows) : plain;
       return plain;
     }
-    if (!isPoints() || segment.srids().size() != 1 || boundsOfPoints() == null) {
+    if (!isPoints() || segment.srids().size() != 1 || !havePlaces(leastRow())) {
       return null;
     }
     for (int row : rows) {
@@ -218,12 +226,8 @@ public final class StoredColumn extends LazyVector {
 
   @Override
   public OptionalInt srid() {
-    int least = Integer.MAX_VALUE;
-    for (int row : rows) {
-      least = Math.min(least, row);
-    }
     Set<Integer> srids = segment.srids();
-    return isTiled() && srids.size() == 1 && havePlaces(least)
+    return isTiled() && srids.size() == 1 && havePlaces(leastRow())
         ? OptionalInt.of(srids.iterator().next())
         : OptionalInt.empty();
   }

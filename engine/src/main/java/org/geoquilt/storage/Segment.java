@@ -125,6 +125,12 @@ public interface Segment {
   /** The coordinates of rows, if {@link #onlyPoints}; NaN for a placeless row. */
   void readPoints(int[] rows, double[] x, double[] y);
 
+  /** Writes only their x (0) or their y (1). */
+  default void readOrdinates(int[] rows, int axis, double[] values) {
+    double[] others = new double[rows.length];
+    readPoints(rows, axis == 0 ? values : others, axis == 0 ? others : values);
+  }
+
   /** minX, minY, maxX and maxY for each row of [from, to), exactly; an empty box if placeless. */
   void readBoxes(int from, int to, double[] boxes);
 

@@ -59,18 +59,19 @@ public final class Unpacking {
     }
   }
 
-  /** Writes the number of the lane {@code positions[i] + shift} for each i below the count. */
+  /** Writes the number of the lane {@code positions[i] + shift} for each i in [from, to). */
   public static void pick(
       PackedColumn.Lanes lanes,
       long[] words,
       int[] positions,
       int shift,
-      int count,
+      int from,
+      int to,
       long[] values) {
     int bits = lanes.bits();
     long base = lanes.base();
     long mask = -1L >>> -bits;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       long bit = (long) (positions[i] + shift) * bits;
       values[i] = base + ((words[(int) (bit >>> 6)] >>> bit) & mask);
     }

@@ -26,9 +26,10 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.StarJoin;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -226,7 +227,9 @@ class PreAggregationTest {
   }
 
   private static boolean preAggregates(Plan plan) {
-    return plan instanceof PreAggregate
+    return (plan instanceof PartialAggregate grouping
+            && StarJoin.branchesOf(grouping.input()).stream()
+                .anyMatch(rows -> StarJoin.of(rows).isPresent()))
         || plan.inputs().stream().anyMatch(PreAggregationTest::preAggregates);
   }
 }

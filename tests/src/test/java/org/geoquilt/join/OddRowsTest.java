@@ -77,7 +77,9 @@ class OddRowsTest {
             "pre-aggregation",
             "SELECT c.id, count(*) FROM " + from + " WHERE ST_Intersects(p.g, c.g) GROUP BY 1",
             "join index",
-            "SELECT sum(p.id % (c.id + 2)) FROM " + from + " WHERE ST_Intersects(p.g, c.g)",
+            "SELECT p.id % (c.id + 2) FROM "
+                + from
+                + " WHERE ST_Intersects(p.g, c.g) ORDER BY 1 LIMIT 1",
             "halo search",
             "SELECT count(c.id) FROM "
                 + from.replace(", ", " LEFT JOIN ")

@@ -19,6 +19,7 @@ import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.operator.aggregate.PartialAggregation;
+import org.geoquilt.operator.aggregate.WeightedRows;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
@@ -126,7 +127,8 @@ public final class GroupingBenchmark {
 
   private long aggregate(PartialAggregate plan) {
     MemoryBudget memory = MemoryBudget.ofNode(Volume.of(Path.of(".")));
-    try (BatchSource states = new PartialAggregation(plan, input(), null, memory)) {
+    try (BatchSource states =
+        new PartialAggregation(plan, WeightedRows.plain(input()), null, memory)) {
       return states.next().size();
     }
   }

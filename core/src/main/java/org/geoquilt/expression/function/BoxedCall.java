@@ -6,6 +6,8 @@ import java.util.List;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -62,7 +64,23 @@ public final class BoxedCall extends Evaluator {
     Vector[] columns = new Vector[arguments.length];
     Arrays.setAll(columns, i -> arguments[i].evaluate(batch, rows));
     Vector whole = count(batch, rows) == 0 ? null : kernel.apply(columns);
-    return whole != null ? whole : rowByRow(columns, count(batch, rows));
+    if (whole != null) {
+      return whole;
+    } else if (columns.length > 0
+        && columns[0] instanceof ComputedPoints points
+        && points.loaded() instanceof DictionaryVector(Vector runs, int[] ids)
+        && dependsOnFirstArgumentAlone()) {
+      // Points that were snapped to a grid come in long runs.
+      columns[0] = runs;
+      return new DictionaryVector(rowByRow(columns, runs.size()), ids);
+    }
+    return rowByRow(columns, count(batch, rows));
+  }
+
+  private boolean dependsOnFirstArgumentAlone() {
+    // The only volatile function of a shape makes a shape.
+    return !call.type().isSpatial()
+        && call.arguments().stream().skip(1).allMatch(Expr.Constant.class::isInstance);
   }
 
   private Vector rowByRow(Vector[] columns, int count) {

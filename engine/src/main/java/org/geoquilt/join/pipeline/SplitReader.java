@@ -6,26 +6,21 @@ import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.join.index.JoinIndex;
-import org.geoquilt.join.preaggregate.GroupJoinOperator;
-import org.geoquilt.join.preaggregate.IndexedEdge;
-import org.geoquilt.join.preaggregate.PreAggregation;
-import org.geoquilt.join.preaggregate.RollupReader;
-import org.geoquilt.join.preaggregate.ShapeCodes;
 import org.geoquilt.join.probe.IndexedSplit;
-import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.join.star.IndexedEdge;
+import org.geoquilt.join.star.SlotReader;
+import org.geoquilt.join.star.SlottedPoints;
+import org.geoquilt.join.star.StarReader;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.JoinSide;
-import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.BlockCursor;
 import org.geoquilt.scan.BlockFilter;
 import org.geoquilt.scan.BlockRows;
@@ -36,36 +31,28 @@ import org.geoquilt.scan.SegmentScan;
 
 /**
  * Reads one split after another below some joins. If it has points, the joins' indexes and windows
- * select its rows exactly, and may classify them for a pre-aggregation.
+ * select its rows exactly, and may divide them into slots for an aggregation.
  */
-final class SplitReader implements AutoCloseable {
+final class SplitReader {
+  private final Scan scan;
   private final List<SpatialJoinOperator> joins;
   private final TaskContext context;
-  private final IdentityHashMap<SideIndex, ShapeCodes> codes = new IdentityHashMap<>(4);
 
-  /** It is offered the blocks of {@link #rows} first. Null if there is none. */
-  private final GroupJoinOperator groupJoin;
-
-  private MemoryReservation memory;
-  private RollupReader rollups;
-
-  SplitReader(List<SpatialJoinOperator> joins, GroupJoinOperator groupJoin, TaskContext context) {
+  SplitReader(Scan scan, List<SpatialJoinOperator> joins, TaskContext context) {
+    this.scan = scan;
     this.joins = joins;
-    this.groupJoin = groupJoin;
     this.context = context;
   }
 
-  /**
-   * Returns those of the rows that pass.
-   *
-   * @param geometry the scan's column by which the split is ordered, or -1
-   * @param filters the runtime filters that gave the rows
-   */
-  Iterator<Batch> rows(SegmentScan split, int geometry, RowRanges rows, List<BlockFilter> filters) {
+  /** Returns the rows that pass. */
+  Iterator<Batch> rows(SplitOrder.Step step) {
+    SegmentScan split = step.split();
+    RowRanges rows = step.watcher().apply(split.atHome(context.ranges(), step.filters()));
     if (rows.isEmpty()) {
       return Collections.emptyIterator();
     }
-    List<RowFilter> exact = rowFilters(split, filters);
+    int geometry = scan.columns().indexOf(split.segment.tiledColumn());
+    List<RowFilter> exact = rowFilters(step);
     ReducedShapes.of(split, geometry, rows.rows(), joins).ifPresent(exact::add);
     for (SpatialJoinOperator join : joins) {
       WindowFilter window = window(join, split, geometry);
@@ -73,97 +60,71 @@ final class SplitReader implements AutoCloseable {
         exact.add(window);
       }
     }
-    boolean offersBlocks = groupJoin != null && startGroupJoin(split, geometry);
     Iterator<int[]> passing =
-        exact.isEmpty() && !offersBlocks
+        exact.isEmpty()
             ? split.passing(rows)
-            : new SelectedRows(
-                new BlockCursor(split, rows, exact), split.rowsInBatch(), offersBlocks);
+            : new SelectedRows(new BlockCursor(split, rows, exact), split.rowsInBatch());
     return Iterators.transform(passing, some -> split.batch(some, context.ranges()));
   }
 
   /**
-   * The same, pre-aggregated.
+   * Returns the same rows in slots.
    *
-   * @param rows not asked for if rollups have the whole answer
-   * @param watcher is shown the rows that will be read
+   * @param geometry the scan's column with which the joins probe
    */
-  Iterator<Batch> classes(
-      SegmentScan split,
-      PreAggregate plan,
-      Supplier<RowRanges> rows,
-      List<BlockFilter> filters,
-      UnaryOperator<RowRanges> watcher) {
+  Iterator<SlottedPoints> slots(SplitOrder.Step step, int geometry, StarReader reader) {
+    SegmentScan split = step.split();
+    Supplier<RowRanges> rows =
+        Suppliers.memoize(() -> split.atHome(context.ranges(), step.filters()));
     boolean hasBroadcast = false;
     for (SpatialJoinOperator join : joins) {
       hasBroadcast |= join.plan.side() instanceof JoinSide.BroadcastSide;
     }
     // A window misses most splits, and then nothing need be prepared for them.
     if ((hasBroadcast ? rows.get() : split.atHome(context.ranges(), List.of())).isEmpty()) {
-      RowRanges _ = watcher.apply(new RowRanges());
+      RowRanges _ = step.watcher().apply(new RowRanges());
       return Collections.emptyIterator();
     }
     List<RowFilter> windows = new ArrayList<>();
-    PreAggregation.Joins known = describeJoins(split, plan, windows);
-    rollups = rollups == null ? new RollupReader(plan, context) : rollups;
-    RollupReader.Result rolledUp =
-        rollups.read(
-            split,
-            known,
-            rows,
-            Suppliers.memoize(() -> split.atHomeUnfiltered(context.ranges(), filters)));
-    RowRanges unread = watcher.apply(rolledUp.unread());
-    if (unread.isEmpty()) {
-      return rolledUp.batches().iterator();
+    SlotReader.Joins known = describeJoins(split, geometry, windows);
+    if (known == null) {
+      return Iterators.transform(rows(step), SlottedPoints::apart);
     }
-    List<RowFilter> exact = rowFilters(split, filters);
-    exact.addAll(windows);
-    memory = memory == null ? context.memory().reserve("a pre-aggregation") : memory;
-    return Iterators.concat(
-        rolledUp.batches().iterator(),
-        new PreAggregation(
-            plan, split, new BlockCursor(split, unread, exact), known, memory, context));
+    return reader.read(
+        split,
+        known,
+        rows,
+        Suppliers.memoize(() -> split.atHomeUnfiltered(context.ranges(), step.filters())),
+        unread ->
+            step.watcher().apply(unread).isEmpty()
+                ? null
+                : new BlockCursor(split, unread, PlanBuilder.concat(rowFilters(step), windows)));
   }
 
-  /** Also adds a filter to the windows for each join that is one. */
-  private PreAggregation.Joins describeJoins(
-      SegmentScan split, PreAggregate plan, List<RowFilter> windows) {
+  /**
+   * Adds a filter to the windows for each join that is one. Returns null unless join indexes decide
+   * all the others.
+   */
+  private SlotReader.Joins describeJoins(SegmentScan split, int geometry, List<RowFilter> windows) {
+    if (!isOrderedByPoints(split, geometry)) {
+      return null;
+    }
     List<IndexedEdge> edges = new ArrayList<>();
-    boolean classifies = isOrderedByPoints(split, plan.geometry());
     KeyRanges inDoubt = KeyRanges.NONE;
     for (SpatialJoinOperator join : joins) {
-      WindowFilter window = window(join, split, plan.geometry());
+      WindowFilter window = window(join, split, geometry);
       if (window != null) {
         windows.add(window);
-      } else if (classifies && join.plan.probesWith(plan.geometry())) {
+      } else if (join.plan.probesWith(geometry)) {
         List<IndexedSplit> indexes = join.pointIndexes(split.geometry(new int[0]));
-        classifies = indexes != null;
-        if (classifies) {
-          edges.add(indexedEdge(join, indexes));
-          inDoubt = inDoubt.union(join.keysInDoubt());
+        if (indexes == null) {
+          return null;
         }
+        edges.add(new IndexedEdge(join.plan, indexes));
+        inDoubt = inDoubt.union(join.keysInDoubt());
       }
     }
-    return new PreAggregation.Joins(classifies ? edges : null, !windows.isEmpty(), inDoubt);
-  }
-
-  /** Returns false unless join indexes decide every join of the split. */
-  private boolean startGroupJoin(SegmentScan split, int geometry) {
-    List<List<IndexedSplit>> sides = new ArrayList<>();
-    KeyRanges inDoubt = KeyRanges.NONE;
-    for (SpatialJoinOperator join : joins) {
-      List<IndexedSplit> indexes =
-          join.plan.probesWith(geometry) && isOrderedByPoints(split, geometry)
-              ? join.pointIndexes(split.geometry(new int[0]))
-              : null;
-      if (indexes == null) {
-        return false;
-      }
-      sides.add(indexes);
-      inDoubt = inDoubt.union(join.keysInDoubt());
-    }
-    groupJoin.startSegment(split, sides, inDoubt);
-    return true;
+    return new SlotReader.Joins(edges, !windows.isEmpty(), inDoubt);
   }
 
   private static boolean isOrderedByPoints(SegmentScan split, int geometry) {
@@ -173,46 +134,38 @@ final class SplitReader implements AutoCloseable {
         && !(split instanceof SecondaryScan chunk && chunk.rows == SecondaryScan.Rows.STRAYS);
   }
 
+  /** The caller must apply the filter that this returns, since the join then tests no point. */
   private WindowFilter window(SpatialJoinOperator join, SegmentScan split, int geometry) {
-    return join.plan.probesWith(geometry)
-            && isOrderedByPoints(split, geometry)
-            && context.takesFastPath(true)
-        ? WindowFilter.of(join, split, context::checkpoint)
-        : null;
+    if (!(join.plan.side() instanceof JoinSide.BroadcastSide)
+        || !join.plan.probesWith(geometry)
+        || !isOrderedByPoints(split, geometry)) {
+      return null;
+    }
+    WindowFilter window =
+        context.takesFastPath(true) ? WindowFilter.of(join, split, context::checkpoint) : null;
+    join.noteWindow(split.segment, window != null);
+    return window;
   }
 
-  private List<RowFilter> rowFilters(SegmentScan split, List<BlockFilter> filters) {
+  private List<RowFilter> rowFilters(SplitOrder.Step step) {
     List<RowFilter> exact = new ArrayList<>();
-    for (BlockFilter filter : filters) {
+    for (BlockFilter filter : step.filters()) {
       if (filter instanceof RuntimeFilter runtime && context.takesFastPath(true)) {
-        runtime.rowFilter(split).ifPresent(exact::add);
+        runtime.rowFilter(step.split()).ifPresent(exact::add);
       }
     }
     return exact;
-  }
-
-  private IndexedEdge indexedEdge(SpatialJoinOperator join, List<IndexedSplit> splits) {
-    List<JoinIndex.Lookup> indexes = new ArrayList<>();
-    List<ShapeCodes> coded = new ArrayList<>();
-    for (IndexedSplit split : splits) {
-      indexes.add(split.lookup());
-      coded.add(
-          codes.computeIfAbsent(split.side(), _ -> new ShapeCodes(join.plan, split, context)));
-    }
-    return new IndexedEdge(join.plan, indexes, coded);
   }
 
   /** Gathers the selected rows of blocks until a batch is worth handing on. */
   private final class SelectedRows extends AbstractIterator<int[]> {
     private final BlockCursor cursor;
     private final int mostRows;
-    private final boolean offersBlocks;
     private final IntArrayList rows = new IntArrayList();
     private int handedOn;
 
-    SelectedRows(BlockCursor cursor, int mostRows, boolean offersBlocks) {
+    SelectedRows(BlockCursor cursor, int mostRows) {
       this.cursor = cursor;
-      this.offersBlocks = offersBlocks;
       this.mostRows = mostRows;
     }
 
@@ -238,7 +191,7 @@ final class SplitReader implements AutoCloseable {
         context.checkpoint();
         int block = cursor.next();
         int count = cursor.select();
-        if (count == 0 || (offersBlocks && groupJoin.tryAdd(block, cursor.rows, count))) {
+        if (count == 0) {
           continue;
         }
         int first = block * BlockRows.SIZE;
@@ -250,13 +203,6 @@ final class SplitReader implements AutoCloseable {
           gathered[at + i] = first + offsets[i];
         }
       }
-    }
-  }
-
-  @Override
-  public void close() {
-    if (memory != null) {
-      memory.close();
     }
   }
 }

@@ -15,7 +15,6 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.AggregateCall;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.SortKey;
 
 /** Gives an accumulator the rows that its call wants: past its FILTER and, for most, not NULL. */
@@ -35,6 +34,8 @@ public final class AccumulatorInput {
   /** Whether the accumulator may be given a {@link DecimalVector}. */
   private final boolean sums;
 
+  private final boolean ignoresRepeats;
+
   public AccumulatorInput(AggregateCall call) {
     columns = columns(call);
     filter =
@@ -45,17 +46,13 @@ public final class AccumulatorInput {
         CollectedResults.of(call) == null && !ValueCounts.computes(call)
             ? call.arguments().size()
             : 1;
-    boolean merges = call.function().startsWith(PreAggregate.MERGING);
-    strictArguments = merges || SEE_NULLS.contains(call.function()) ? 0 : strict;
+    ignoresRepeats = Accumulators.ignoresRepeats(call);
+    strictArguments = SEE_NULLS.contains(call.function()) ? 0 : strict;
     sums =
         call.type() == Type.NUMERIC
             && !call.distinct()
             && Set.of("sum", "avg").contains(call.function());
-    flattens =
-        !merges
-            && !call.distinct()
-            && !ValueCounts.computes(call)
-            && !HullAccumulator.computes(call);
+    flattens = !call.distinct() && !ValueCounts.computes(call) && !HullAccumulator.computes(call);
   }
 
   /** The input columns that a call's accumulator takes: its arguments, then those to order by. */
@@ -78,8 +75,30 @@ public final class AccumulatorInput {
     }
   }
 
+  /** Adds each wanted row as often as its weight says. */
+  void addWeighted(Batch rows, int[] groups, long[] weights, Accumulator accumulator) {
+    if (ignoresRepeats) {
+      add(rows, groups, accumulator);
+      return;
+    }
+    int[] wanted = filter == null ? null : filter.select(rows);
+    Batch arguments =
+        prepare(wanted == null ? rows.select(columns) : rows.select(columns).take(wanted));
+    for (int i = 0; i < strictArguments; i++) {
+      int[] present = notNull(arguments.column(i));
+      if (present != null) {
+        arguments = arguments.take(present);
+        wanted = wanted == null ? present : RowNumbers.take(wanted, present);
+      }
+    }
+    accumulator.addWeighted(
+        wanted == null ? groups : RowNumbers.take(groups, wanted),
+        arguments.columns(),
+        wanted == null ? weights : new LongVector(weights).take(wanted).values());
+  }
+
   void add(Batch rows, GroupRuns runs, Accumulator accumulator) {
-    if (filter != null) {
+    if (filter != null || !runs.areLong()) {
       add(rows, runs.groupOfRow(), accumulator);
       return;
     }

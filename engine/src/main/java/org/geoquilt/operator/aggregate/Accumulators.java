@@ -9,12 +9,13 @@ import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.plan.AggregateCall;
-import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.AggregateSignature;
 import org.locationtech.jts.geom.Geometry;
 
 /** Chooses the accumulator for a call. */
@@ -30,17 +31,7 @@ public final class Accumulators {
   public static Accumulator of(
       AggregateCall call, List<Type> rowTypes, boolean unordered, Runnable checkpoint) {
     List<Type> types = AccumulatorInput.columns(call).stream().map(rowTypes::get).toList();
-    if (call.function().startsWith(PreAggregate.MERGING)) {
-      String function = call.function().substring(PreAggregate.MERGING.length());
-      return new PreAggregatedInput(
-          call.distinct()
-              ? distinctCount(types.getFirst(), unordered)
-              : plain(function, types.getFirst(), call.type()),
-          true);
-    } else if (call.function().startsWith(PreAggregate.REPEATING)) {
-      String function = call.function().substring(PreAggregate.REPEATING.length());
-      return new PreAggregatedInput(plain(function, types.get(1), call.type()), false);
-    } else if (call.function().equals(AggregateCall.COUNT_OF_KEYS)) {
+    if (call.function().equals(AggregateCall.COUNT_OF_KEYS)) {
       return new KeyCount(types.getFirst());
     } else if (ValueCounts.computes(call)) {
       return new ValueCounts(call, types, checkpoint);
@@ -53,7 +44,7 @@ public final class Accumulators {
     if (collected != null) {
       return new CollectingAccumulator(call, types, unordered, collected, checkpoint);
     }
-    if (types.isEmpty() || call.function().equals(PreAggregate.WEIGHTED_COUNT)) {
+    if (types.isEmpty() || call.function().equals(AggregateCall.WEIGHTED_COUNT)) {
       return new CountAccumulator(!types.isEmpty());
     }
     if (call.distinct() && call.arguments().size() > 1) {
@@ -70,24 +61,29 @@ public final class Accumulators {
   public static boolean hasSmallState(AggregateCall call) {
     return !call.distinct()
         && !call.function().equals("any_value")
+        && !call.function().equals(AggregateCall.PERCENTILE_BOUNDS)
         && !ValueCounts.computes(call)
         && !HullAccumulator.computes(call)
         && CollectedResults.of(call) == null;
   }
 
-  /**
-   * Returns the states of count, sum, avg, min or max of integers, for groups that were totalled
-   * elsewhere.
-   *
-   * @param totals the sums or the extremes, which are NULL where the count is 0
-   */
-  public static List<Vector> statesOfIntegers(String function, Vector counts, Vector totals) {
-    return switch (function) {
-      case "count" -> List.of(counts);
-      case "sum" -> List.of(totals, Vector.constant(Type.NUMERIC, null, totals.size()));
-      case "avg" -> List.of(totals, Vector.constant(Type.NUMERIC, null, totals.size()), counts);
-      default -> List.of(totals);
-    };
+  /** Whether the call's memory does not grow with the number of times that a row counts. */
+  public static boolean takesWeights(AggregateCall call) {
+    return ignoresRepeats(call) || hasSmallState(call) || ValueCounts.computes(call);
+  }
+
+  static boolean ignoresRepeats(AggregateCall call) {
+    return call.distinct() || AggregateSignature.isDuplicateInsensitive(call.function());
+  }
+
+  /** Returns the states of a sum or an average of integers that were totalled elsewhere. */
+  public static Batch statesOfIntegers(String function, long[] counts, long[] sums) {
+    Vector noCarries = Vector.constant(Type.NUMERIC, null, sums.length);
+    return new Batch(
+        sums.length,
+        function.equals("sum")
+            ? List.of(new LongVector(sums), noCarries)
+            : List.of(new LongVector(sums), noCarries, new LongVector(counts)));
   }
 
   private static Accumulator distinctCount(Type integers, boolean mergesStates) {

@@ -15,9 +15,9 @@ import org.geoquilt.operator.aggregate.PackedValues.Bitmap;
  */
 final class BitmapDistinctCount implements Accumulator {
   /** The bitmaps may take so many words, and one more for each value that was added. */
-  private static final int FREE_WORDS = 1 << 15;
+  private static final int FREE_WORDS = 1 << 17;
 
-  private static final int MOST_WORDS = 1 << 18;
+  private static final int MOST_WORDS = 1 << 20;
 
   private final Type type;
   private final Supplier<Accumulator> makeGeneral;

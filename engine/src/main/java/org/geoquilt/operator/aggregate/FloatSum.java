@@ -62,6 +62,23 @@ final class FloatSum implements Accumulator {
     }
   }
 
+  @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    if (factors.length > 1) {
+      Accumulator.super.addWeighted(groups, arguments, weights);
+      return;
+    }
+    double[] terms = ((DoubleVector) arguments.get(factors[0]).flat()).values();
+    for (int row = 0; row < groups.length; row++) {
+      if (weights[row] == 1 || !Double.isFinite(terms[row])) {
+        add(groups[row], terms[row]);
+      } else {
+        seen[groups[row]] = true;
+        addProduct(groups[row], terms[row], (double) weights[row]);
+      }
+    }
+  }
+
   /** A run is summed in registers, and again row by row if two doubles could not hold it. */
   @Override
   public void addRuns(GroupRuns runs, List<Vector> arguments) {

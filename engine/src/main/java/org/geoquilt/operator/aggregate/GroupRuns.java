@@ -36,6 +36,17 @@ final class GroupRuns {
     this.count = count;
   }
 
+  /** Each row is a run of its own. Only {@link #groupOfRow} may be asked for. */
+  static GroupRuns ofRows(int[] groups) {
+    GroupRuns runs = new GroupRuns(null, groups, groups.length);
+    runs.groupOfRow = groups;
+    return runs;
+  }
+
+  boolean areLong() {
+    return bounds != null;
+  }
+
   /** The rows at which some key's dictionary id changes; null if runs would not pay. */
   static int[] startsIn(Batch keys) {
     int[][] ids = new int[keys.columns().size()][];

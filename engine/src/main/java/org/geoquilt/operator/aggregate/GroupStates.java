@@ -35,9 +35,19 @@ public final class GroupStates {
     }
   }
 
-  void add(Batch rows, GroupRuns runs) {
-    for (int i = 0; i < feeds.size(); i++) {
-      feeds.get(i).add(rows, runs, accumulators.get(i));
+  void add(WeightedRows given, GroupRuns groups) {
+    for (int call = 0; call < feeds.size(); call++) {
+      Accumulator accumulator = accumulators.get(call);
+      Batch states = given.states().get(call);
+      if (states != null) {
+        accumulator.merge(groups.groupOfRow(), states.columns());
+      } else if (given.areAddedTo(call) && given.weights() != null) {
+        feeds
+            .get(call)
+            .addWeighted(given.rows(), groups.groupOfRow(), given.weights(), accumulator);
+      } else if (given.areAddedTo(call)) {
+        feeds.get(call).add(given.rows(), groups, accumulator);
+      }
     }
   }
 

@@ -28,17 +28,20 @@ final class GroupTable {
   }
 
   void addRows(Batch rows, List<Integer> keyColumns) {
-    Batch keyValues = rows.select(keyColumns);
+    addRows(WeightedRows.of(rows), keyColumns);
+  }
+
+  void addRows(WeightedRows given, List<Integer> keyColumns) {
+    Batch keyValues = given.rows().select(keyColumns);
     int[] runStarts = GroupRuns.startsIn(keyValues);
     int[] groups = groupsOf(runStarts == null ? keyValues : keyValues.take(runStarts));
     values.makeRoom(size());
-    if (runStarts == null) {
-      values.add(rows, groups);
-    } else {
-      values.add(
-          rows,
-          new GroupRuns(Ints.concat(runStarts, new int[] {rows.size()}), groups, groups.length));
-    }
+    values.add(
+        given,
+        runStarts == null
+            ? GroupRuns.ofRows(groups)
+            : new GroupRuns(
+                Ints.concat(runStarts, new int[] {keyValues.size()}), groups, groups.length));
   }
 
   void addStates(Batch states) {

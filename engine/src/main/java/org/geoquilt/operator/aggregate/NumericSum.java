@@ -52,6 +52,15 @@ final class NumericSum implements Accumulator {
   }
 
   @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    Vector terms = arguments.getFirst();
+    for (int row = 0; row < groups.length; row++) {
+      BigDecimal term = (BigDecimal) terms.get(row);
+      rest.combine(groups[row], term.multiply(BigDecimal.valueOf(weights[row])));
+    }
+  }
+
+  @Override
   public void merge(int[] groups, List<Vector> states) {
     rest.merge(groups, states);
   }

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
@@ -33,12 +32,12 @@ public final class PartialAggregation extends ConcatenatedSource {
   private static final int BATCHES_BETWEEN_TRIALS = 16;
 
   private final GroupingSpec grouping;
-  private final BiConsumer<GroupTable, Batch> adder;
+  private final BiConsumer<GroupTable, WeightedRows> adder;
 
   /** Makes a state row of each row. */
-  private final UnaryOperator<Batch> unmerged;
+  private final Function<WeightedRows, Batch> unmerged;
 
-  private final BatchSource input;
+  private final WeightedRows.Source input;
   private final MemoryReservation memory;
   private int mostGroups = MAX_GROUPS;
   private int batchesToSkip;
@@ -50,7 +49,7 @@ public final class PartialAggregation extends ConcatenatedSource {
   /** The opener runs the plan's {@link BorderScan}s, if they are needed. */
   public PartialAggregation(
       PartialAggregate plan,
-      BatchSource input,
+      WeightedRows.Source input,
       Function<Plan, BatchSource> opener,
       MemoryBudget budget) {
     this(GroupingSpec.of(plan.input(), plan.keys(), plan.calls()), plan.keys(), input, budget);
@@ -63,11 +62,11 @@ public final class PartialAggregation extends ConcatenatedSource {
   }
 
   private PartialAggregation(
-      GroupingSpec grouping, List<Integer> keys, BatchSource input, MemoryBudget budget) {
+      GroupingSpec grouping, List<Integer> keys, WeightedRows.Source input, MemoryBudget budget) {
     this(
         grouping,
         (table, rows) -> table.addRows(rows, keys),
-        rows -> rows.select(keys).flat().beside(statesOfEach(grouping, rows)),
+        rows -> rows.rows().select(keys).flat().beside(statesOfEach(grouping, rows)),
         input,
         budget);
   }
@@ -76,17 +75,17 @@ public final class PartialAggregation extends ConcatenatedSource {
   public PartialAggregation(IntermediateAggregate plan, BatchSource states, MemoryBudget budget) {
     this(
         new GroupingSpec(plan.rowTypes(), plan.types().subList(0, plan.keyCount()), plan.calls()),
-        GroupTable::addStates,
-        UnaryOperator.identity(),
-        states,
+        (table, rows) -> table.addStates(rows.rows()),
+        WeightedRows::rows,
+        WeightedRows.plain(states),
         budget);
   }
 
   private PartialAggregation(
       GroupingSpec grouping,
-      BiConsumer<GroupTable, Batch> adder,
-      UnaryOperator<Batch> unmerged,
-      BatchSource input,
+      BiConsumer<GroupTable, WeightedRows> adder,
+      Function<WeightedRows, Batch> unmerged,
+      WeightedRows.Source input,
       MemoryBudget budget) {
     this.grouping = grouping;
     this.adder = adder;
@@ -102,20 +101,20 @@ public final class PartialAggregation extends ConcatenatedSource {
       return null;
     } else if (batchesToSkip > 0) {
       batchesToSkip--;
-      Batch rows = input.next();
+      WeightedRows rows = input.next();
       drained = rows == null;
       return drained
           ? null
-          : BatchSource.of(rows.size() == 0 ? List.of() : List.of(unmerged.apply(rows)));
+          : BatchSource.of(rows.rows().size() == 0 ? List.of() : List.of(unmerged.apply(rows)));
     }
     GroupTable table = new GroupTable(grouping, false, () -> {});
     long rowCount = 0;
     do {
-      Batch rows = input.next();
+      WeightedRows rows = input.next();
       drained = rows == null;
       if (!drained) {
         adder.accept(table, rows);
-        rowCount += rows.size();
+        rowCount += rows.rows().size();
       }
     } while (!drained && table.size() < mostGroups && memory.tryResize(table.peakBytes()));
     boolean reduced = rowCount >= WORTHWHILE_ROWS_PER_GROUP * table.size();
@@ -129,11 +128,12 @@ public final class PartialAggregation extends ConcatenatedSource {
     return table.states(Batch.TARGET_ROWS);
   }
 
-  private static Batch statesOfEach(GroupingSpec grouping, Batch rows) {
+  private static Batch statesOfEach(GroupingSpec grouping, WeightedRows given) {
+    int size = given.rows().size();
     GroupStates states = new GroupStates(grouping, false, () -> {});
-    states.makeRoom(rows.size());
-    states.add(rows, RowNumbers.range(0, rows.size()));
-    return states.states(0, rows.size());
+    states.makeRoom(size);
+    states.add(given, GroupRuns.ofRows(RowNumbers.range(0, size)));
+    return states.states(0, size);
   }
 
   @Override

@@ -71,6 +71,17 @@ final class ValueCounts implements Accumulator {
   }
 
   @Override
+  public void addWeighted(int[] groups, List<Vector> arguments, long[] weights) {
+    int[] added = encode(groups, arguments.getFirst());
+    for (int row = 0; row < added.length; row++) {
+      counts[added[row]] += weights[row];
+    }
+    if (call.arguments().size() > 1) {
+      noteFractions(groups, arguments.get(1));
+    }
+  }
+
+  @Override
   public void merge(int[] groups, List<Vector> states) {
     PackedValues.Unpacked more = PackedValues.unpack(type, states.get(0), groups);
     long[] times =

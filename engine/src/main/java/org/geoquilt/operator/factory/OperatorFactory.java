@@ -20,6 +20,7 @@ import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.HashAggregation;
 import org.geoquilt.operator.aggregate.PartialAggregation;
+import org.geoquilt.operator.aggregate.WeightedRows;
 import org.geoquilt.operator.exchange.AdaptiveStageRunner;
 import org.geoquilt.operator.exchange.ExchangeOperators;
 import org.geoquilt.operator.hashjoin.HashJoin;
@@ -40,7 +41,6 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Generate;
-import org.geoquilt.plan.GroupJoin;
 import org.geoquilt.plan.GroupLimit;
 import org.geoquilt.plan.IntermediateAggregate;
 import org.geoquilt.plan.IterativeDeepening;
@@ -54,6 +54,7 @@ import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialShuffle;
+import org.geoquilt.plan.StarJoin;
 import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
@@ -115,9 +116,10 @@ public final class OperatorFactory {
       case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
-      case PartialAggregate first when GroupJoin.of(first).isPresent() -> extended(plan);
+      case PartialAggregate first when StarJoin.mayOccurIn(first.input()) -> extended(plan);
       case PartialAggregate first ->
-          new PartialAggregation(first, open(first.input()), this::open, context.memory());
+          new PartialAggregation(
+              first, WeightedRows.plain(open(first.input())), this::open, context.memory());
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);
       case TableWrite write -> TableWriter.open(write, open(write.input()), context);
       case IntermediateAggregate merge ->

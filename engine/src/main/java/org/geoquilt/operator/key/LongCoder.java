@@ -16,6 +16,8 @@ final class LongCoder extends ValueCoder {
   /** A smaller table is mostly in the core's cache already. */
   private static final int LEAST_SLOTS_PREFETCHED = 1 << 17;
 
+  private static final int SPARSE_SLOTS = 1 << 13;
+
   private final Type.Storage storage;
   private long[] values = new long[16];
   private int size;
@@ -44,30 +46,38 @@ final class LongCoder extends ValueCoder {
     boolean[] nulls = longs.nulls();
     int[] codes = new int[keys.length];
     prefetch(keys);
-    int row = recall(keys, nulls, codes, 0);
-    for (; row < keys.length; row = recall(keys, nulls, codes, row + 1)) {
+    for (int row = recall(keys, nulls, codes, 0); row < keys.length; ) {
       long key = keys[row];
       if (nulls != null && nulls[row]) {
         codes[row] = codeOfNull();
       } else {
         codes[row] = key >= 0 && key < MAX_DIRECT ? learnDirect((int) key) : code(key);
       }
+      row = recall(keys, nulls, codes, row + 1);
     }
     return codes;
   }
 
-  /** Fills in codes up to the first row that the shortcut does not know, and returns that row. */
+  /** Fills in codes up to the first row that no shortcut knows, and returns that row. */
   private int recall(long[] keys, boolean[] nulls, int[] codes, int from) {
     int[] known = direct;
+    int[] table = slots;
+    int mask = table.length - 1;
     for (int row = from; row < keys.length; row++) {
       long key = keys[row];
-      if (key < 0
-          || key >= known.length
-          || known[(int) key] == 0
-          || (nulls != null && nulls[row])) {
+      int code;
+      if (nulls != null && nulls[row]) {
+        code = nullCode;
+      } else if (key >= 0 && key < MAX_DIRECT) {
+        code = key < known.length ? known[(int) key] - 1 : ABSENT;
+      } else {
+        code = (table[hash(key) & mask] & mask) - 1;
+        code = code >= 0 && values[code] == key ? code : ABSENT;
+      }
+      if (code < 0) {
         return row;
       }
-      codes[row] = known[(int) key] - 1;
+      codes[row] = code;
     }
     return keys.length;
   }
@@ -130,14 +140,16 @@ final class LongCoder extends ValueCoder {
     }
     int code = append(key);
     slots[slot] = (hash & ~mask) | (code + 1);
-    if (size * 2L > slots.length) {
+    // A small table is kept sparse, so that nearly every key is in the first slot that it tries.
+    if (size * (slots.length < SPARSE_SLOTS ? 8L : 2L) > slots.length) {
       rehash();
     }
     return code;
   }
 
   private static int hash(long key) {
-    return (int) HashCommon.mix(key);
+    // The bits of a round double differ only at the top.
+    return (int) HashCommon.mix(key ^ key >>> Integer.SIZE);
   }
 
   private int append(long key) {

@@ -1,19 +1,32 @@
 package org.geoquilt.operator.key;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.geoquilt.data.type.Type;
 
-/** Codes pairs of codes. While both kinds are few, a grid answers without hashing. */
+/**
+ * Codes pairs of codes. While a grid of all possible pairs is small, or well filled, it answers
+ * without hashing. Rows that lie near each other mostly have codes that do, so even a large grid
+ * misses the cache far less than a hash table.
+ */
 public final class PairCoder {
-  private static final int MAX_GRID_BITS = 17;
+  private static final int FREE_GRID_BITS = 17;
+  private static final int MOST_GRID_BITS = 23;
 
-  private final LongCoder pairs = new LongCoder(Type.Storage.LONG);
+  /** A larger grid may have so many cells for each pair. */
+  private static final int CELLS_A_PAIR = 32;
 
-  /** Code + 1, or 0, at {@code first << secondBits | second}. Only a shortcut: it may forget. */
+  /** The pairs by their codes, while there is a grid. */
+  private final LongArrayList listed = new LongArrayList();
+
+  /** Code + 1, or 0, at {@code first << secondBits | second}. */
   private int[] grid;
+
+  /** Null until the grid has been given up, which is for good. */
+  private LongCoder hashed;
 
   private int firstBits;
   private int secondBits;
+  private boolean frozen;
 
   /** Enough bits for the codes below a count, and never so few that tables are often remade. */
   static int bitsFor(int count) {
@@ -26,60 +39,98 @@ public final class PairCoder {
 
   /** Codes each row's pair. Every first code is below one count, and every second below another. */
   public int[] encode(int[] firsts, int firstCount, int[] seconds, int secondCount) {
-    fitGrid(bitsFor(firstCount), bitsFor(secondCount));
+    if (hashed == null && (bitsFor(firstCount) > firstBits || bitsFor(secondCount) > secondBits)) {
+      grow(Math.max(firstBits, bitsFor(firstCount)), Math.max(secondBits, bitsFor(secondCount)));
+    }
+    return hashed == null ? encodeByGrid(firsts, seconds) : encodeByHash(firsts, seconds);
+  }
+
+  private int[] encodeByGrid(int[] firsts, int[] seconds) {
     int[] codes = new int[firsts.length];
     int[] cells = grid;
     int shift = secondBits;
-    if (cells == null) {
-      long[] packed = new long[codes.length];
-      for (int row = 0; row < packed.length; row++) {
-        packed[row] = pack(firsts[row], seconds[row]);
-      }
-      pairs.prefetch(packed);
-    }
     for (int row = 0; row < codes.length; row++) {
-      int first = firsts[row];
-      int second = seconds[row];
-      if ((first | second) < 0) {
-        codes[row] = ValueCoder.ABSENT;
-      } else if (cells == null) {
-        codes[row] = pairs.code(pack(first, second));
-      } else {
-        int cell = first << shift | second;
-        if (cells[cell] == 0) {
-          cells[cell] = pairs.code(pack(first, second)) + 1;
-        }
-        codes[row] = cells[cell] - 1;
+      int cell = firsts[row] << shift | seconds[row];
+      int biased = cell < 0 ? 0 : cells[cell];
+      if (biased == 0 && cell >= 0 && !frozen) {
+        listed.add(pack(firsts[row], seconds[row]));
+        biased = listed.size();
+        cells[cell] = biased;
       }
+      codes[row] = biased - 1;
     }
     return codes;
   }
 
-  private void fitGrid(int first, int second) {
-    if (first != firstBits || second != secondBits) {
-      firstBits = first;
-      secondBits = second;
-      grid = first + second <= MAX_GRID_BITS ? new int[1 << (first + second)] : null;
+  private int[] encodeByHash(int[] firsts, int[] seconds) {
+    long[] packed = new long[firsts.length];
+    for (int row = 0; row < packed.length; row++) {
+      packed[row] = pack(firsts[row], seconds[row]);
     }
+    hashed.prefetch(packed);
+    int[] codes = new int[packed.length];
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = packed[row] < 0 ? ValueCoder.ABSENT : hashed.code(packed[row]);
+    }
+    return codes;
+  }
+
+  private void grow(int first, int second) {
+    firstBits = first;
+    secondBits = second;
+    int bits = first + second;
+    if (bits <= FREE_GRID_BITS
+        || (bits <= MOST_GRID_BITS && 1 << bits <= (long) CELLS_A_PAIR * listed.size())) {
+      grid = new int[1 << bits];
+      for (int code = 0; code < listed.size(); code++) {
+        long pair = listed.getLong(code);
+        grid[(int) (pair >> Integer.SIZE) << second | (int) pair] = code + 1;
+      }
+      return;
+    }
+    grid = null;
+    hashed = new LongCoder(Type.Storage.LONG);
+    listed.forEach(hashed::code);
+    hashed.frozen = frozen;
+    listed.clear();
+    listed.trim();
+  }
+
+  private long pair(int code) {
+    return hashed == null ? listed.getLong(code) : hashed.value(code);
   }
 
   public int[] firsts(int[] codes) {
-    return Arrays.stream(codes).map(code -> (int) (pairs.value(code) >> Integer.SIZE)).toArray();
+    int[] firsts = new int[codes.length];
+    for (int i = 0; i < firsts.length; i++) {
+      firsts[i] = (int) (pair(codes[i]) >> Integer.SIZE);
+    }
+    return firsts;
   }
 
   public int[] seconds(int[] codes) {
-    return Arrays.stream(codes).map(code -> (int) pairs.value(code)).toArray();
+    int[] seconds = new int[codes.length];
+    for (int i = 0; i < seconds.length; i++) {
+      seconds[i] = (int) pair(codes[i]);
+    }
+    return seconds;
   }
 
   public int size() {
-    return pairs.size();
+    return hashed == null ? listed.size() : hashed.size();
   }
 
   public long bytes() {
-    return pairs.bytes() + (grid == null ? 0 : (long) Integer.BYTES * grid.length);
+    return hashed != null
+        ? hashed.bytes()
+        : (long) Long.BYTES * listed.elements().length
+            + (grid == null ? 0 : (long) Integer.BYTES * grid.length);
   }
 
   void freeze() {
-    pairs.frozen = true;
+    frozen = true;
+    if (hashed != null) {
+      hashed.frozen = true;
+    }
   }
 }

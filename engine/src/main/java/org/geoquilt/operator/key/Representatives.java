@@ -1,6 +1,5 @@
 package org.geoquilt.operator.key;
 
-import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
@@ -30,6 +30,9 @@ public final class Representatives {
   private final BitSet known = new BitSet();
   private long bytes;
 
+  /** Whether two equal values so far may have been spelled differently. */
+  private boolean mayDiffer;
+
   public Representatives(List<Type> types) {
     this.types = types;
     varying = IntStream.range(0, types.size()).filter(i -> Spelling.varies(types.get(i))).toArray();
@@ -42,19 +45,38 @@ public final class Representatives {
       return;
     }
     makeRoom(count);
+    for (int i = 0; i < varying.length && !mayDiffer; i++) {
+      mayDiffer = mayHaveOtherSpellings(rows.column(varying[i]));
+    }
+    int firstWanted = mayDiffer ? 0 : known.nextClearBit(0);
+    if (firstWanted >= count) {
+      return;
+    }
     Vector[] columns = new Vector[varying.length];
     Arrays.setAll(columns, i -> rows.column(varying[i]).flat());
-    boolean mayDiffer = Arrays.stream(columns).anyMatch(Representatives::mayHaveOtherSpellings);
     for (int row = 0; row < codes.length; row++) {
-      if (!known.get(codes[row]) || (mayDiffer && precedes(columns, row, codes[row]))) {
+      if (codes[row] >= firstWanted
+          && (!known.get(codes[row]) || (mayDiffer && precedes(columns, row, codes[row])))) {
         keep(columns, row, codes[row]);
       }
     }
   }
 
-  /** Zero is the only floating-point number that has two spellings. */
-  private static boolean mayHaveOtherSpellings(Vector flat) {
-    return !(flat instanceof DoubleVector numbers) || Doubles.contains(numbers.values(), 0);
+  /** Floating-point numbers have one spelling each, until a negative zero appears. */
+  private static boolean mayHaveOtherSpellings(Vector vector) {
+    Vector entries =
+        vector instanceof DictionaryVector(DoubleVector few, int[] ids) && few.size() <= ids.length
+            ? few
+            : vector.flat();
+    if (!(entries instanceof DoubleVector(double[] numbers, _))) {
+      return true;
+    }
+    for (double number : numbers) {
+      if (Double.doubleToRawLongBits(number) == Long.MIN_VALUE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void makeRoom(int count) {

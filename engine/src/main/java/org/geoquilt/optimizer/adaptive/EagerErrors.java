@@ -22,7 +22,6 @@ import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
@@ -81,7 +80,7 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
   }
 
   private static boolean isRowWise(Plan step) {
-    return step instanceof Filter || step instanceof Project || step instanceof PreAggregate;
+    return step instanceof Filter || step instanceof Project;
   }
 
   private static boolean isConcealed(Plan plan) {

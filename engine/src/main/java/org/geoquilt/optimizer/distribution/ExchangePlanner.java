@@ -16,7 +16,6 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
@@ -46,7 +45,7 @@ public final class ExchangePlanner {
     return switch (plan) {
       case Scan scan ->
           new Placed(plan, new Distribution.Tiled(scan.columns().indexOf(Scan.ROW_ID)));
-      case PreAggregate _ -> new Placed(plan, new Distribution.Tiled());
+
       case Values _ -> Placed.atGateway(plan);
       case Fence fence -> place(fence.input());
       case Project _, Filter _, Join _ when Determinism.callsSequences(plan) ->

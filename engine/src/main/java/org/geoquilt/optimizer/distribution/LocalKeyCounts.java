@@ -22,7 +22,6 @@ import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
@@ -126,7 +125,7 @@ public record LocalKeyCounts(Snapshot snapshot, Uniqueness uniqueness) {
   private boolean probesWithStoredPoints(Plan input, JoinEdge edge) {
     return switch (input) {
       case SpatialJoin join -> probesWithStoredPoints(join.input(), edge);
-      case PreAggregate points -> probesWithStoredPoints(points.scan(), edge);
+
       case Scan scan ->
           table(scan.table()).geometry().shapes() == 0
               && edge.probesWith(

@@ -23,7 +23,6 @@ import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
@@ -70,8 +69,7 @@ public final class PartitionPruning {
     if (source instanceof Broadcast || source instanceof SpatialShuffle) {
       return Pruning.NO_KEYS;
     }
-    // A pre-aggregation keeps the columns of its scan, and the joins above probe with them.
-    if (!((source instanceof PreAggregate points ? points.scan() : source) instanceof Scan scan)) {
+    if (!(source instanceof Scan scan)) {
       return source.inputs().stream()
           .map(input -> prune(input, snapshot))
           .reduce(Pruning.NO_KEYS, Pruning::union);

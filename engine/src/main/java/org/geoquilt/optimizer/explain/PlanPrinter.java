@@ -2,8 +2,6 @@ package org.geoquilt.optimizer.explain;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -11,10 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.cost.NestedLoops;
 import org.geoquilt.plan.Aggregate;
@@ -39,7 +35,6 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.Scan;
@@ -102,7 +97,7 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
               + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())
               + (limit.offset() == 0 ? "" : " offset " + limit.offset());
       case DistributedPlan step -> step.describe();
-      case PreAggregate _ -> "Pre-aggregate the points that have the same matches";
+
       case GroupLimit limit ->
           "First %d of each group, by %s"
               .formatted(
@@ -154,7 +149,7 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
   private List<String> columns(Plan plan, List<String> names) {
     return switch (plan) {
       case Scan scan -> scan.columns().stream().map(column -> column(scan, column)).toList();
-      case PreAggregate points -> states(points, names);
+
       case Project project -> ExpressionPrinter.of(project.expressions(), names);
       case Aggregate whole -> groups(whole.keys(), whole.calls(), names);
       case PartialAggregate partial -> groups(partial.keys(), partial.calls(), names);
@@ -264,35 +259,14 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
 
   private static String call(AggregateCall call, List<String> names) {
     List<String> arguments = call.arguments().stream().map(names::get).toList();
-    String function = call.function();
-    if (function.startsWith(PreAggregate.MERGING)
-        || (function.equals(PreAggregate.WEIGHTED_COUNT) && arguments.size() == 1)) {
+    if (call.function().equals(AggregateCall.WEIGHTED_COUNT)) {
       return arguments.getLast();
-    } else if (function.startsWith(PreAggregate.REPEATING)
-        || function.equals(PreAggregate.WEIGHTED_COUNT)) {
-      function =
-          function
-              .replace(PreAggregate.REPEATING, "")
-              .replace(PreAggregate.WEIGHTED_COUNT, "count");
-      arguments = arguments.subList(1, arguments.size());
     }
-    return function
+    return call.function()
         + "("
         + (call.distinct() ? "distinct " : "")
         + String.join(", ", arguments)
         + ")";
-  }
-
-  /** Each column of a state is named after its call. */
-  private static List<String> states(PreAggregate points, List<String> scanned) {
-    List<String> names = new ArrayList<>(scanned);
-    List<String> arguments = ExpressionPrinter.of(points.arguments(), scanned);
-    List<Type> types = points.arguments().stream().map(Expr::type).toList();
-    for (AggregateCall call : points.calls()) {
-      int width = new GroupingSpec(types, List.of(), List.of(call)).stateTypes().size();
-      names.addAll(Collections.nCopies(width, call(call, arguments)));
-    }
-    return points.mayFail() ? concat(names, List.of("error")) : names;
   }
 
   private static String key(SortKey key, List<String> names) {

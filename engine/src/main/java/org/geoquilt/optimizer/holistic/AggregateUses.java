@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.optimizer.rule.ProjectionChain;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Determinism;
@@ -16,6 +15,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.ProjectionChain;
 
 /**
  * A grouping, and all that is done with its rows before anything else sees them.

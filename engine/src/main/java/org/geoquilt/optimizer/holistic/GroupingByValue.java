@@ -10,7 +10,6 @@ import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.SortKey;
 
 /**
@@ -67,7 +66,7 @@ final class GroupingByValue {
       boolean isCarried = canCarry(call);
       String function =
           isCarried && call.function().equals("count")
-              ? PreAggregate.WEIGHTED_COUNT
+              ? AggregateCall.WEIGHTED_COUNT
               : call.function();
       calls.add(
           PlanBuilder.call(

@@ -11,6 +11,7 @@ import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.ProjectionChain;
 
 /**
  * Moves a search for the nearest rows below a cross join, if it reads only one side of that join.

@@ -12,6 +12,7 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.ProjectionChain;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Union;

@@ -19,14 +19,16 @@ import org.geoquilt.storage.buffer.Page;
  */
 final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   /** Copying this much for each wanted row costs less than reading the rows one by one. */
-  private static final int DENSE_BYTES_A_ROW = 16;
+  private static final int DENSE_BYTES_A_ROW = 48;
+
+  private static final int WINDOW_ROWS = Batch.TARGET_ROWS;
 
   /** Lanes are copied here, which stays in the processor's cache as new arrays do not. */
   private static final class Scratch {
     static final ThreadLocal<Scratch> OWN = ThreadLocal.withInitial(Scratch::new);
 
     /** A longer array is not kept. */
-    static final int MOST_KEPT = Batch.TARGET_ROWS;
+    static final int MOST_KEPT = 2 * Batch.TARGET_ROWS;
 
     long[] words = {};
     char[] chars = {};
@@ -152,26 +154,57 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     int end = selection.highest() + 1;
     if (selection.consecutive()) {
       copy(selection.lowest(), end, values, 0);
+    } else if (end - selection.lowest() > WINDOW_ROWS && selection.ascends()) {
+      readInWindows(selection.rows(), values);
     } else if (end > 0) {
       read(0, selection.existing(), selection.rows().length, selection.lowest(), end, values);
     }
     return values;
   }
 
+  /** Each window of ascending rows fits the scratch arrays, and is dense or sparse by itself. */
+  private void readInWindows(int[] rows, long[] values) {
+    Objects.checkFromToIndex(rows[0], rows[rows.length - 1] + 1, size);
+    for (int first = 0, end; first < rows.length; first = end) {
+      int limit = (rows[first] & -WINDOW_ROWS) + (WINDOW_ROWS - 1);
+      int enough = first + Math.ceilDiv(WINDOW_ROWS * bits, Byte.SIZE * DENSE_BYTES_A_ROW);
+      if (bits > 0 && (enough >= rows.length || rows[enough] > limit)) {
+        end = pickFromOnePage(0, rows, first, Math.min(enough, rows.length), values);
+      } else {
+        int found = Arrays.binarySearch(rows, first, rows.length, limit);
+        end = found < 0 ? ~found : found + 1;
+        pick(0, rows, first, end, rows[first], rows[end - 1] + 1, values);
+      }
+    }
+  }
+
   @Override
   public void read(int firstRow, int[] offsets, int count, int from, int to, long[] values) {
     Objects.checkFromToIndex(firstRow + from, firstRow + to, size);
-    if (bits == 0) {
-      Arrays.fill(values, 0, count, base);
-    } else if (isSparse(count, from, to)) {
+    if (isSparse(count, from, to)) {
       for (int i = 0; i < count; ) {
         i = pickFromOnePage(firstRow, offsets, i, count, values);
       }
-    } else if (bits == Character.SIZE) {
-      pickChars(firstRow, from, to, offsets, count, values);
     } else {
-      int first = (firstRow + from) & -(Long.SIZE / bits);
-      Unpacking.pick(this, words(first, firstRow + to), offsets, firstRow - first, count, values);
+      pick(firstRow, offsets, 0, count, from, to, values);
+    }
+  }
+
+  /** Reads offsets[first, end), which lie in [from, to), from a copy of all those lanes. */
+  private void pick(
+      int firstRow, int[] offsets, int first, int end, int from, int to, long[] values) {
+    if (bits == 0) {
+      Arrays.fill(values, first, end, base);
+    } else if (bits == Character.SIZE) {
+      // Most dates and small numbers have this width, which needs no shifting.
+      char[] chars = chars(firstRow + from, firstRow + to);
+      for (int i = first; i < end; i++) {
+        values[i] = base + chars[offsets[i] - from];
+      }
+    } else {
+      int start = (firstRow + from) & -(Long.SIZE / bits);
+      Unpacking.pick(
+          this, words(start, firstRow + to), offsets, firstRow - start, first, end, values);
     }
   }
 
@@ -196,17 +229,15 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     return page.wasPresent() ? i : first;
   }
 
-  /** The width of most dates and small numbers, which needs no shifting. */
-  private void pickChars(int firstRow, int from, int to, int[] rows, int count, long[] values) {
+  /** The lanes of 16 bits of some rows, until this thread next asks for any. */
+  private char[] chars(int from, int to) {
     char[] chars = Scratch.OWN.get().chars(to - from);
     blocks.copy(
-        position(firstRow + from),
+        position(from),
         Character.BYTES,
         to - from,
         (page, start, at, n) -> MemorySegment.copy(page, CHAR, start, chars, at, n));
-    for (int i = 0; i < count; i++) {
-      values[i] = base + chars[rows[i] - from];
-    }
+    return chars;
   }
 
   /** The lanes from a row that starts a word, until this thread next asks for any. */

@@ -37,6 +37,15 @@ record RowSelection(int[] rows, int lowest, int highest, boolean padded, boolean
     return differences == 0;
   }
 
+  /** Whether each row is greater than the one before, and none is -1. */
+  boolean ascends() {
+    int signs = 0;
+    for (int i = 1; i < rows.length; i++) {
+      signs |= rows[i] - rows[i - 1] - 1;
+    }
+    return signs >= 0 && !padded;
+  }
+
   /** The rows, with one that exists in place of each -1. */
   int[] existing() {
     int[] existing = padded ? new int[rows.length] : rows;

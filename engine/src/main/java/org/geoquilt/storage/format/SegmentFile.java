@@ -395,6 +395,11 @@ public final class SegmentFile implements Segment {
   }
 
   @Override
+  public void readOrdinates(int[] rows, int axis, double[] values) {
+    numbers[axis == 0 ? MIN_X : MIN_Y].readDoubles(RowSelection.of(rows), values);
+  }
+
+  @Override
   public void readPoints(int[] rows, double[] x, double[] y) {
     RowSelection selection = RowSelection.of(rows);
     numbers[MIN_X].readDoubles(selection, x);

@@ -279,6 +279,11 @@ final class Stratum implements Segment {
   }
 
   @Override
+  public void readOrdinates(int[] rows, int axis, double[] values) {
+    file.readOrdinates(rows, axis, values);
+  }
+
+  @Override
   public void readPoints(int[] rows, double[] x, double[] y) {
     file.readPoints(rows, x, y);
   }

@@ -62,7 +62,7 @@ class KeyCountTest {
     try (BatchSource states =
         new PartialAggregation(
             plan,
-            BatchSource.of(rows),
+            WeightedRows.plain(BatchSource.of(rows)),
             _ -> BatchSource.of(List.of(border)),
             MemoryBudget.ofNode(memoryBytes, directory))) {
       for (Batch state = states.next(); state != null; state = states.next()) {

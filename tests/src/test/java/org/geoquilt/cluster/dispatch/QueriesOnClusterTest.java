@@ -65,7 +65,7 @@ class QueriesOnClusterTest {
     String sql =
         "EXPLAIN SELECT z.name, count(*) FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)"
             + " WHERE ST_Intersects(s.geom, ST_MakeEnvelope(-50, -50, -49, -49)) GROUP BY z.name";
-    assertThat(String.join("\n", analyst.run(sql))).contains("Pre-aggregate", "Tiles: 0 of");
+    assertThat(String.join("\n", analyst.run(sql))).contains("Partial aggregate", "Tiles: 0 of");
   }
 
   @Test

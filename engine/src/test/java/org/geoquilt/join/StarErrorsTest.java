@@ -34,10 +34,11 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
 /**
- * Forces the group join on, off and at random. The reference joins every pair, and groups those.
+ * Forces slots and hoisted expressions on, off and at random, with comparisons between the tables
+ * and with terms that fail for some rows. The reference joins every pair, and groups those.
  */
 @Tag("slow")
-class GroupJoinTest {
+class StarErrorsTest {
   private static final long SEEDS = Long.getLong("seeds", 10);
   private static final List<String> COMPARISONS = List.of("<", "<=", ">", ">=", "=");
   private static final List<String> FUNCTIONS = List.of("count", "sum", "avg", "min", "max");
@@ -51,11 +52,10 @@ class GroupJoinTest {
           JoinKind.ANTI);
 
   @Test
-  void testGroupJoinChangesNoAnswerOrError() {
+  void testSplitExpressionsChangeNoAnswerOrError() {
     List<Trial> trials =
         LongStream.range(0, SEEDS).parallel().mapToObj(seed -> new Trial(seed).run()).toList();
-    assertThat(trials.stream().mapToLong(trial -> trial.groupJoined).sum())
-        .isGreaterThan(2 * SEEDS);
+    assertThat(trials.stream().mapToLong(trial -> trial.slotted).sum()).isGreaterThan(2 * SEEDS);
 
     assertThat(trials.stream().mapToLong(trial -> trial.failed).sum()).isBetween(1L, 2 * SEEDS);
   }
@@ -66,7 +66,7 @@ class GroupJoinTest {
     private final List<RandomTable> tables;
     private final Snapshot snapshot;
     private final ScatteredCluster cluster;
-    private int groupJoined;
+    private int slotted;
     private int failed;
 
     Trial(long seed) {
@@ -101,7 +101,7 @@ class GroupJoinTest {
         String expected =
             outcome(
                 grouping.mapInputs(rows -> new Limit(rows, 0, Long.MAX_VALUE)), FastPaths.NEVER);
-        long before = cluster.rowsCounted("group join");
+        long before = cluster.rowsCounted("pre-aggregation");
         for (FastPaths paths : FastPaths.values()) {
           assertThat(outcome(grouping, paths))
               .as("seed %d, query %d, %s", seed, query, paths)
@@ -111,7 +111,7 @@ class GroupJoinTest {
         assertThat(outcome(grouping, FastPaths.ALWAYS))
             .as("seed %d, query %d", seed, query)
             .isEqualTo(expected);
-        groupJoined += cluster.rowsCounted("group join") > before ? 1 : 0;
+        slotted += cluster.rowsCounted("pre-aggregation") > before ? 1 : 0;
         failed += expected.startsWith("22") ? 1 : 0;
         cluster.evictAtRandom();
       }
@@ -167,7 +167,6 @@ class GroupJoinTest {
     }
 
     private Aggregate grouping(Plan star) {
-      // A key that reads the geometry rules out a pre-aggregation.
       Expr place = call("st_isempty", column(0, GEOMETRY));
       List<Expr> columns = new ArrayList<>(List.of(place, smallNumber(0)));
       List<AggregateCall> calls =

@@ -1,4 +1,4 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -183,7 +183,7 @@ final class RollupBuilder {
 
   /** Returns the scan's columns, with NULL in those that its filter does not read. */
   private Batch valuesAt(int[] some) {
-    Scan scan = input.plan().scan();
+    Scan scan = input.plan();
     Batch stored = input.scan().batch(some);
     List<Vector> columns = new ArrayList<>();
     for (Type type : scan.types()) {

@@ -1,4 +1,4 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,7 +20,7 @@ final class RollupRows {
 
   private final RollupInput input;
   private final RollupClasses known;
-  private final BlockSlots slots;
+  private final MatchSlots slots;
 
   RollupRows(RollupInput input, RollupClasses known, int mostRows) {
     this.input = input;
@@ -28,7 +28,7 @@ final class RollupRows {
     classes = new int[mostRows];
     tuples = new int[mostRows];
     terms = new long[input.summedColumns().size()][mostRows];
-    slots = new BlockSlots(input.edges(), mostRows);
+    slots = new MatchSlots(input.edges(), new Numbering());
   }
 
   /** Reads the rows [from, to) of one block. Returns false if some join index cannot have it. */
@@ -57,8 +57,9 @@ final class RollupRows {
   private void classify(int from, int count, BitSet foreign, int[] hidden) {
     int passedHidden = 0;
     int firstOffset = from % BlockRows.SIZE;
-    int[] slotOfRow = slots.of(RowNumbers.range(firstOffset, firstOffset + count), count);
-    int[] signatures = new int[slots.bound()];
+    int[] slotOfRow = new int[count];
+    int[] offsets = RowNumbers.range(firstOffset, firstOffset + count);
+    int[] signatures = new int[slots.assign(offsets, count, slotOfRow)];
     Arrays.fill(signatures, UNKNOWN);
     int lastSlot = UNKNOWN;
     for (int i = 0; i < count; i++) {
@@ -71,7 +72,7 @@ final class RollupRows {
         classes[i] = classes[i - 1];
       } else {
         if (signatures[slot] == UNKNOWN) {
-          signatures[slot] = known.signatureOf(input.edges(), slots, firstOffset + i);
+          signatures[slot] = known.signatureOf(input, slots, firstOffset + i);
         }
         classes[i] = known.classOf(signatures[slot], tuples[i], from + i);
       }

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Box;
@@ -28,19 +29,21 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.PreAggregate;
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.plan.StarJoin;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
 /**
- * Forces the selection by join indexes and windows, and each way of classifying points, on and off.
- * The reference is the same query with no fast path and no pre-aggregation.
+ * Forces the selection by join indexes and windows, and each way of merging points and shapes, on
+ * and off. The reference joins every pair, with no fast path.
  */
-class PointClassesTest {
+class StarAggregationTest {
   private static final long SEEDS = Long.getLong("seeds", briefOrFull(3, 100));
   private static final List<String> PREDICATES =
       List.of("st_intersects", "st_intersects", "st_contains", "st_covers", "st_touches");
@@ -161,14 +164,27 @@ class PointClassesTest {
       return random.nextInt(3) == 0 ? new Filter(scan, small) : scan;
     }
 
-    /** Adds a condition on the points, and a number that reads the first table and the last. */
+    /** Adds columns that read the points, the last table, or both. */
     private static Plan withArguments(Plan joined) {
       Expr own = column(joined, N);
+      Expr other = column(joined, joined.types().size() - 3 + N);
+      Expr tenth = new Expr.Constant(0.1, Type.DOUBLE);
+      Expr unlessZero = call("<>", other, new Expr.Constant(0L, Type.INTEGER));
       return PlanBuilder.append(
           joined,
           List.of(
               call(">", own, new Expr.Constant(1L, Type.INTEGER)),
-              call("-", own, column(joined, joined.types().size() - 3 + N))));
+              call("-", own, other),
+              call("*", own, tenth),
+              call("*", other, tenth),
+              Expressions.cast(own, Type.TEXT),
+              Expressions.cast(other, Type.NUMERIC),
+              // This fails wherever it is evaluated without its guard.
+              call(
+                  "case",
+                  Expr.and(List.of(unlessZero, call(">", own, other))),
+                  call("/", column(joined, joined.types().size() - 3), other)),
+              new Expr.Constant(0.5, Type.DOUBLE)));
     }
 
     private List<Integer> keys(int width) {
@@ -179,7 +195,10 @@ class PointClassesTest {
                   List.of(last + N),
                   List.of(last + N),
                   List.of(last),
-                  List.of(N, last + N)))
+                  List.of(N, last + N),
+                  List.of(width + 1),
+                  List.of(width + 2, width + 3),
+                  List.of(width + 4)))
           .stream()
           .distinct()
           .toList();
@@ -202,9 +221,25 @@ class PointClassesTest {
                   aggregate(rows, "max", false, -1, 0),
                   aggregate(rows, "sum", false, -1, width - 3 + N),
                   aggregate(rows, "sum", false, -1, width + 1),
-                  aggregate(rows, "min", false, width, width + 1)));
+                  aggregate(rows, "min", false, width, width + 1),
+                  aggregate(rows, "sum", false, -1, width + 2),
+                  aggregate(rows, "avg", false, -1, width + 3),
+                  aggregate(rows, "stddev", false, width, width + 3),
+                  aggregate(rows, "max", false, -1, width + 4),
+                  aggregate(rows, "count", true, -1, width + 4),
+                  aggregate(rows, "sum", false, -1, width + 5),
+                  aggregate(rows, "sum", false, -1, width + 6),
+                  median(width + 2, width + 7),
+                  median(width + 3, width + 7),
+                  new AggregateCall(
+                      "array_agg",
+                      List.of(width - 3 + N),
+                      false,
+                      -1,
+                      SortKey.ascending(List.of(width - 3 + N)),
+                      Type.INTEGER.array())));
       Collections.shuffle(others, random);
-      calls.addAll(others.subList(0, random.nextBoolean() ? 0 : random.nextInt(4)));
+      calls.addAll(others.subList(0, random.nextInt(3) == 0 ? 0 : random.nextInt(5)));
       return calls;
     }
 
@@ -220,12 +255,24 @@ class PointClassesTest {
     return new AggregateCall(function, List.of(columns), distinct, filter, List.of(), result);
   }
 
+  private static AggregateCall median(int value, int half) {
+    return new AggregateCall(
+        "percentile_cont",
+        List.of(value, half),
+        false,
+        -1,
+        SortKey.ascending(List.of(value)),
+        Type.DOUBLE);
+  }
+
   private static Expr column(Plan plan, int column) {
     return new Expr.Input(column, plan.types().get(column));
   }
 
   private static boolean preAggregates(Plan plan) {
-    return plan instanceof PreAggregate
-        || plan.inputs().stream().anyMatch(PointClassesTest::preAggregates);
+    return (plan instanceof PartialAggregate grouping
+            && StarJoin.branchesOf(grouping.input()).stream()
+                .anyMatch(rows -> StarJoin.of(rows).isPresent()))
+        || plan.inputs().stream().anyMatch(StarAggregationTest::preAggregates);
   }
 }

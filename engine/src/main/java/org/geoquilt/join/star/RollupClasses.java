@@ -1,17 +1,15 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.List;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.plan.JoinKind;
 
 /**
- * The equivalence classes of a {@link Rollup}. They are slower to find than {@link PointClasses},
- * but every task finds the same ones. Once all rows have been classified, nothing here changes, and
- * any number of threads may classify those rows again.
+ * The equivalence classes of a {@link Rollup}. Every task finds the same ones. Once all rows have
+ * been classified, nothing here changes, and any number of threads may classify those rows again.
  */
 final class RollupClasses {
   /** The signature, and the class, of the points that some join is sure to drop. */
@@ -25,12 +23,13 @@ final class RollupClasses {
   private long codeCount;
 
   /** Returns the number of the set of live matches that a point of the slots' block has. */
-  int signatureOf(List<IndexedEdge> edges, BlockSlots slots, int offset) {
+  int signatureOf(RollupInput input, MatchSlots slots, int offset) {
     LongArrayList matches = new LongArrayList(4);
     int index = 0;
-    for (IndexedEdge edge : edges) {
+    for (IndexedEdge edge : input.edges()) {
       int before = matches.size();
-      for (ShapeCodes codes : edge.codes()) {
+      for (int end = index + edge.splits().size(); index < end; ) {
+        ShapeCodes codes = input.codes().get(index);
         JoinIndexBlock block = slots.block(index++);
         int list = block.listOf(offset);
         for (int entry = block.start(list); entry < block.start(list + 1); entry++) {

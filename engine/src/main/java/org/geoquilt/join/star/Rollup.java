@@ -1,4 +1,4 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

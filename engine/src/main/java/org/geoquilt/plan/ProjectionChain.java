@@ -1,11 +1,7 @@
-package org.geoquilt.optimizer.rule;
+package org.geoquilt.plan;
 
 import java.util.List;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
 
 /** A plan's columns, in terms of the first step below it that is not a repeatable projection. */
 public record ProjectionChain(Plan input, List<Expr> columns) {

@@ -1,4 +1,4 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import java.util.BitSet;
 import java.util.List;
@@ -6,12 +6,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
 import org.geoquilt.join.probe.IndexedSplit;
-import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
-import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
-import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
 
@@ -20,7 +17,7 @@ import org.geoquilt.storage.Segment;
  * give the join the same outputs. The reverse need not hold, so if the outputs have many values,
  * each row has a code of its own.
  */
-public final class ShapeCodes {
+final class ShapeCodes {
   /** The code of a row that is deleted, or is known to give no output. */
   static final int DEAD = 0;
 
@@ -36,12 +33,6 @@ public final class ShapeCodes {
 
   private final FilteredSegmentIndex side;
 
-  /** Whether the rows have no subjoin, and the join keeps every pair that the index has of them. */
-  private final boolean standsAlone;
-
-  /** It tells which rows have the same output from a subjoin. Null if that is of no use. */
-  private final SideIndex subjoin;
-
   /** The columns that the outputs read, whose tuples are the codes; null if no code is shared. */
   private final PackedTuples columns;
 
@@ -53,20 +44,17 @@ public final class ShapeCodes {
   /** In the cache, the tuples of these columns of the table. */
   private record TuplesKey(List<Integer> columns) {}
 
-  public ShapeCodes(JoinEdge edge, IndexedSplit split, TaskContext context) {
+  ShapeCodes(JoinEdge edge, IndexedSplit split, TaskContext context) {
     side = split.shapes();
 
     JoinSide.IndexedSide indexed = (JoinSide.IndexedSide) edge.side();
-    standsAlone = indexed.edges().isEmpty() && hasOwnPairs(side);
-    subjoin = !standsAlone && hasOwnPairs(side) ? split.side() : null;
-    anyMatchDecides =
-        standsAlone && !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
+    anyMatchDecides = !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
     BitSet read = new BitSet();
     indexed.outputs().forEach(output -> read.or(output.inputs()));
     List<Integer> wanted = anyMatchDecides ? List.of() : read.stream().boxed().toList();
-    boolean shares = standsAlone && indexed.outputs().stream().allMatch(Determinism::canMove);
+
     Segment segment = side.scan.segment;
-    columns = shares ? PackedTuples.of(indexed.scan(), wanted, segment, MOST_SHARED_CODES) : null;
+    columns = PackedTuples.of(indexed.scan(), wanted, segment, MOST_SHARED_CODES);
     chunks =
         columns == null || columns.bound == 1
             ? null
@@ -80,33 +68,18 @@ public final class ShapeCodes {
                     _ -> (long) Character.BYTES * segment.rows());
   }
 
-  /** Whether a join of points keeps every live pair that an index has with this side. */
-  static boolean hasOwnPairs(FilteredSegmentIndex side) {
-    return side.scan.isAllOfItsPart
-        || (!side.scan.segment.onlyPoints() && side.scan.speaksForItsCoverage());
-  }
-
-  LiveRows live() {
-    return side.live;
-  }
-
-  SegmentScan scan() {
-    return side.scan;
-  }
-
-  /** Whether {@link #of} depends only on the edge, the segment and its deleted rows. */
-  boolean areStable() {
-    return standsAlone && !side.scan.hasVolatileFilter();
+  /** Whether a split's codes would depend only on the edge, the segment and its deleted rows. */
+  static boolean areStable(JoinEdge edge, IndexedSplit split) {
+    SegmentScan scan = split.shapes().scan;
+    // Otherwise the join drops some of the pairs that the index has.
+    boolean hasOwnPairs =
+        scan.isAllOfItsPart || (!scan.segment.onlyPoints() && scan.speaksForItsCoverage());
+    return hasOwnPairs && ((JoinSide.IndexedSide) edge.side()).edges().isEmpty();
   }
 
   /** Returns {@link #DEAD}, or any other number. */
   int of(int row) {
-    return -side.live.bit(row)
-        & (chunks != null ? sharedCodeOf(row) : columns == null ? ~representative(row) : 1);
-  }
-
-  private int representative(int row) {
-    return subjoin == null ? row : subjoin.representative(row);
+    return -side.live.bit(row) & (chunks != null ? sharedCodeOf(row) : columns == null ? ~row : 1);
   }
 
   private int sharedCodeOf(int row) {

@@ -1,4 +1,4 @@
-package org.geoquilt.join.preaggregate;
+package org.geoquilt.join.star;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -6,22 +6,24 @@ import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.join.probe.IndexedSplit;
+import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PreAggregate;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.Amortized;
@@ -33,11 +35,11 @@ import org.geoquilt.scan.SecondaryScan;
 import org.geoquilt.scan.SegmentScan;
 
 /**
- * Answers a {@link PreAggregate} from {@link Rollup}s, and builds those once the same joins have
- * been asked for several times. Only the filter of the points may differ between those queries. For
- * one task.
+ * Reads the points of a star from {@link Rollup}s, and builds those once the same joins have been
+ * asked for several times. Only the filter of the points may differ between those queries. For one
+ * task.
  */
-public final class RollupReader {
+final class RollupReader {
   /**
    * Each chunk of so many rows has its own rollup. So a task with other ranges finds most of the
    * rollups that it needs, and no task builds for long.
@@ -63,10 +65,11 @@ public final class RollupReader {
   /** A rollup's key lists the deleted rows of its sides, so they must be few. */
   private static final int MOST_DELETED_SHAPES = 1 << 10;
 
-  private final PreAggregate plan;
+  private final Scan plan;
   private final TaskContext context;
   private final List<Integer> filteredColumns;
   private HashCode template;
+  private final IdentityHashMap<SideIndex, ShapeCodes> codes = new IdentityHashMap<>(4);
   private Evaluator filter;
 
   /** The policy that has been taken out of the plan's filter, or true. */
@@ -90,36 +93,39 @@ public final class RollupReader {
    *     rows
    * @param sides each edge's predicate, and the identities and surplus rows of its side's segments
    */
-  private record JoinsKey(HashCode digest, List<Object> sides) {}
+  private record JoinsKey(
+      HashCode digest, List<Object> sides, List<Integer> keyColumns, List<Integer> summedColumns) {}
 
-  /** The pre-aggregated rows of some of a split's chunks, and the rows that are left to scan. */
-  public record Result(List<Batch> batches, RowRanges unread) {}
+  /** The totals of some of a split's chunks, and the rows that are left to scan. */
+  record Result(List<SlottedPoints> batches, RowRanges unread) {}
 
-  public RollupReader(PreAggregate plan, TaskContext context) {
+  RollupReader(Scan plan, TaskContext context) {
     this(plan, Expr.TRUE, context);
   }
 
-  private RollupReader(PreAggregate plan, Expr policy, TaskContext context) {
+  private RollupReader(Scan plan, Expr policy, TaskContext context) {
     this.policy = policy;
     this.plan = plan;
     this.context = context;
-    filteredColumns = plan.scan().filter().inputs().stream().boxed().toList();
+    filteredColumns = plan.filter().inputs().stream().boxed().toList();
   }
 
-  /**
-   * Reads those of a split's chunks that have rollups.
-   *
-   * @param wanted the rows that a scan of the whole split would read
-   * @param joinable the rows at home in the task, less some that a join would drop. The scan's
-   *     filter must have had no say, since a rollup serves other filters too
-   */
-  public Result read(
+  /** Reads those of a split's chunks that have rollups. See {@link StarReader#read}. */
+  Result read(
       SegmentScan scan,
-      PreAggregation.Joins joins,
+      SlotReader.Joins joins,
+      StoredTotals needs,
       Supplier<RowRanges> wanted,
       Supplier<RowRanges> joinable) {
-    Optional<DeletedRows> hidden = HiddenRows.ifKnown(plan.scan(), scan.segment, context);
-    return (hidden.isPresent() ? withoutGuard() : this).read(scan, hidden, joins, wanted, joinable);
+    if (!needs.suffice || !suits(scan, joins)) {
+      return new Result(List.of(), wanted.get());
+    }
+    Optional<DeletedRows> hidden = HiddenRows.ifKnown(plan, scan.segment, context);
+    RollupReader reader = hidden.isPresent() ? withoutGuard() : this;
+    RollupInput input = reader.inputOf(scan, hidden, joins.edges(), needs);
+    return input == null
+        ? new Result(List.of(), wanted.get())
+        : reader.read(input, needs, wanted, joinable);
   }
 
   /**
@@ -127,55 +133,50 @@ public final class RollupReader {
    */
   private RollupReader withoutGuard() {
     if (unguarded == null) {
-      Scan scan = plan.scan();
-      List<Expr> terms = scan.filter().conjuncts();
-      Scan rest =
-          new Scan(
-              scan.table(),
-              "",
-              scan.columns(),
-              scan.types(),
-              Expr.and(terms.subList(1, terms.size())));
+      List<Expr> terms = plan.filter().conjuncts();
+      Expr rest = Expr.and(terms.subList(1, terms.size()));
       unguarded =
           new RollupReader(
-              new PreAggregate(
-                  rest,
-                  plan.geometry(),
-                  plan.keys(),
-                  plan.arguments(),
-                  plan.calls(),
-                  plan.stateTypes()),
+              new Scan(plan.table(), "", plan.columns(), plan.types(), rest),
               terms.getFirst(),
               context);
     }
     return unguarded;
   }
 
+  /** Returns null unless a rollup could serve, and may pay. */
+  private RollupInput inputOf(
+      SegmentScan scan, Optional<DeletedRows> hidden, List<IndexedEdge> edges, StoredTotals needs) {
+    if (!context.takesFastPath(scan.segment.rows() >= LEAST_SEGMENT_ROWS)) {
+      return null;
+    }
+    PackedTuples dimensions = PackedTuples.of(plan, filteredColumns, scan.segment, MOST_TUPLES);
+    PackedTuples keys = PackedTuples.of(plan, needs.keyColumns, scan.segment, MOST_TUPLES);
+    if (dimensions == null || keys == null) {
+      return null;
+    }
+    List<ShapeCodes> coded = new ArrayList<>();
+    for (IndexedEdge edge : edges) {
+      for (IndexedSplit split : edge.splits()) {
+        coded.add(
+            codes.computeIfAbsent(split.side(), _ -> new ShapeCodes(edge.plan(), split, context)));
+      }
+    }
+    return new RollupInput(plan, scan, edges, coded, dimensions, keys, needs.summedColumns, hidden);
+  }
+
   private Result read(
-      SegmentScan scan,
-      Optional<DeletedRows> hidden,
-      PreAggregation.Joins joins,
+      RollupInput input,
+      StoredTotals needs,
       Supplier<RowRanges> wanted,
       Supplier<RowRanges> joinable) {
-    if (!context.takesFastPath(mayPay(scan, joins)) || !suits(scan, joins)) {
-      return new Result(List.of(), wanted.get());
-    }
-    PackedTuples dimensions =
-        PackedTuples.of(plan.scan(), filteredColumns, scan.segment, MOST_TUPLES);
-    PackedTuples keys = PackedTuples.of(plan.scan(), plan.keys(), scan.segment, MOST_TUPLES);
-    ClassTotals totals =
-        dimensions == null || keys == null ? null : new ClassTotals(plan, scan.segment);
-    if (totals == null || !totals.areAllPlain()) {
-      return new Result(List.of(), wanted.get());
-    }
-    var input =
-        new RollupInput(plan, scan, joins.edges(), dimensions, keys, totals.summedColumns, hidden);
-    JoinsKey joinsKey = keyOf(input);
+    SegmentScan scan = input.scan();
+    JoinsKey joinsKey = keyOf(input, needs);
     // Only tests take a path that is not worthwhile, and so get several chunks from few rows.
     int chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
     RowRanges atHome = scan.atHomeUnfiltered(context.ranges(), List.of());
     BitSet unread = atHome.groups(chunkRows);
-    List<Batch> batches = new ArrayList<>();
+    List<SlottedPoints> batches = new ArrayList<>();
     for (int chunk = unread.nextSetBit(0); chunk >= 0; chunk = unread.nextSetBit(chunk + 1)) {
       BitSet only = new BitSet();
       only.set(chunk);
@@ -193,7 +194,7 @@ public final class RollupReader {
       int[] passing = rollup == null ? null : passing(rollup.tupleValues());
       long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
       if (byClass != null) {
-        batches.addAll(batches(scan, rollup.classes, byClass, totals));
+        batches.addAll(batches(scan, rollup.classes, byClass, needs));
         unread.clear(chunk);
       }
     }
@@ -201,20 +202,14 @@ public final class RollupReader {
         batches, unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows));
   }
 
-  /** One join of unfiltered points reads its blocks' kept totals, which is nearly as quick. */
-  private boolean mayPay(SegmentScan scan, PreAggregation.Joins joins) {
-    return scan.segment.rows() >= LEAST_SEGMENT_ROWS
-        && joins.edges() != null
-        && (!filteredColumns.isEmpty() || !plan.keys().isEmpty() || joins.edges().size() > 1);
-  }
-
-  private static boolean suits(SegmentScan scan, PreAggregation.Joins joins) {
-    if (joins.edges() == null || joins.hasWindows() || !joins.inDoubt().isEmpty()) {
+  private static boolean suits(SegmentScan scan, SlotReader.Joins joins) {
+    if (joins.hasWindows() || !joins.inDoubt().isEmpty()) {
       return false;
     }
     for (IndexedEdge edge : joins.edges()) {
-      for (ShapeCodes codes : edge.codes()) {
-        if (!codes.areStable() || countDeleted(codes.scan()) > MOST_DELETED_SHAPES) {
+      for (IndexedSplit split : edge.splits()) {
+        if (!ShapeCodes.areStable(edge.plan(), split)
+            || countDeleted(split.shapes().scan) > MOST_DELETED_SHAPES) {
           return false;
         }
       }
@@ -241,14 +236,14 @@ public final class RollupReader {
     return Rollup.TOO_LARGE.equals(rollup.get()) ? null : rollup.get();
   }
 
-  private JoinsKey keyOf(RollupInput input) {
+  private JoinsKey keyOf(RollupInput input, StoredTotals needs) {
     template = template == null ? digestOfPlan(input.edges()) : template;
     Hasher digest = Hashing.sha256().newHasher().putBytes(template.asBytes());
     List<Object> sides = new ArrayList<>();
     for (IndexedEdge edge : input.edges()) {
       sides.add(edge.plan().predicate());
-      for (ShapeCodes codes : edge.codes()) {
-        SegmentScan side = codes.scan();
+      for (IndexedSplit split : edge.splits()) {
+        SegmentScan side = split.shapes().scan;
         sides.add(context.memory().cache().identity(side.segment));
         sides.add(mayMatchSurplus(side) ? side.surplus : new BitSet(0));
         for (int row : side.deleted.rowsIn(0, side.segment.rows())) {
@@ -257,7 +252,7 @@ public final class RollupReader {
         digest.putInt(-1);
       }
     }
-    return new JoinsKey(digest.hash(), sides);
+    return new JoinsKey(digest.hash(), sides, needs.keyColumns, needs.summedColumns);
   }
 
   /**
@@ -273,11 +268,8 @@ public final class RollupReader {
   /** Plans are compared by their bytes, since equal constants may differ in an SRID or a scale. */
   private HashCode digestOfPlan(List<IndexedEdge> edges) {
     RecordCodec<Plan> codec = RecordCodec.of(Plan.class);
-    Scan unfiltered = new Scan(0, "", plan.scan().columns(), plan.scan().types(), policy);
-    Plan calls =
-        new PreAggregate(
-            unfiltered, plan.geometry(), plan.keys(), plan.arguments(), plan.calls(), List.of());
-    Hasher digest = Hashing.sha256().newHasher().putBytes(codec.encode(calls));
+    Scan unfiltered = new Scan(0, "", plan.columns(), plan.types(), policy);
+    Hasher digest = Hashing.sha256().newHasher().putBytes(codec.encode(unfiltered));
     for (IndexedEdge edge : edges) {
       JoinSide.IndexedSide side = (JoinSide.IndexedSide) edge.plan().side();
       digest
@@ -303,7 +295,7 @@ public final class RollupReader {
     if (tuples.size() == 0) {
       return new int[0];
     }
-    filter = filter == null ? ExpressionCompiler.compile(plan.scan().filter()) : filter;
+    filter = filter == null ? ExpressionCompiler.compile(plan.filter()) : filter;
     try {
       return filter.select(tuples);
     } catch (SqlException failure) {
@@ -315,8 +307,8 @@ public final class RollupReader {
   }
 
   /** Returns a row for each class that has any points. */
-  private List<Batch> batches(
-      SegmentScan scan, RollupClasses classes, long[][] byClass, ClassTotals totals) {
+  private List<SlottedPoints> batches(
+      SegmentScan scan, RollupClasses classes, long[][] byClass, StoredTotals needs) {
     int[] representatives = new int[classes.size()];
     int count = 0;
     long points = 0;
@@ -331,12 +323,15 @@ public final class RollupReader {
     }
     context.count("pre-aggregation", points);
     context.count("rollup", points);
-    totals.setPlain(byClass);
-    List<Batch> batches = new ArrayList<>();
+    List<SlottedPoints> batches = new ArrayList<>();
     for (int from = 0; from < count; from += Batch.TARGET_ROWS) {
       int to = Math.min(count, from + Batch.TARGET_ROWS);
-      int[] rows = RowNumbers.take(representatives, RowNumbers.range(from, to));
-      batches.add(scan.batch(rows, context.ranges()).beside(totals.columns(from, to)));
+      long[][] totals = new long[byClass.length][];
+      for (int total = 0; total < totals.length; total++) {
+        totals[total] = Arrays.copyOfRange(byClass[total], from, to);
+      }
+      Batch rows = scan.batch(Arrays.copyOfRange(representatives, from, to), context.ranges());
+      batches.add(needs.standingFor(rows, totals));
     }
     return batches;
   }

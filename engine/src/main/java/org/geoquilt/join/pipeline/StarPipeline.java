@@ -1,0 +1,119 @@
+package org.geoquilt.join.pipeline;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.star.SlottedPoints;
+import org.geoquilt.join.star.StarAggregation;
+import org.geoquilt.join.star.StarReader;
+import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.StarJoin;
+
+/** Gives a partial aggregation its rows. Those of a {@link StarJoin} are never all joined. */
+final class StarPipeline implements WeightedRows.Source {
+  private final List<SpatialJoinOperator> joins = new ArrayList<>();
+  private final PartialAggregate grouping;
+  private final JoinContext task;
+  private final Iterator<WeightedRows> rows;
+
+  /** The rows of the branch in hand if it is no star, or else the tuples of the batch in hand. */
+  private BatchSource open;
+
+  StarPipeline(PartialAggregate grouping, JoinContext task) {
+    this.grouping = grouping;
+    this.task = task;
+    rows = flatMap(StarJoin.branchesOf(grouping.input()).iterator(), this::rowsOf);
+  }
+
+  @Override
+  public WeightedRows next() {
+    return rows.hasNext() ? rows.next() : null;
+  }
+
+  private Iterator<WeightedRows> rowsOf(Plan branch) {
+    close();
+    StarJoin star = StarJoin.of(branch).orElse(null);
+    if (star == null) {
+      return Iterators.transform(read(task.opener.apply(branch)), WeightedRows::of);
+    }
+    star.edges().forEach(edge -> joins.add(new SpatialJoinOperator(edge, task)));
+    SplitReader splits = new SplitReader(star.scan(), joins, task.context);
+    StarReader reader = new StarReader(grouping, star, task.context);
+    StarAggregation aggregation = new StarAggregation(grouping, star, task.context);
+    Iterator<SlottedPoints> batches =
+        flatMap(
+            new SplitOrder(joins, task).of(star.scan(), task.segmentScans(star.scan())),
+            step -> splits.slots(step, star.geometry(), reader));
+    return flatMap(
+        batches,
+        points -> flatMap(tuples(points.probes()), tuples -> aggregation.rows(points, tuples)));
+  }
+
+  /** Joins one point of each slot, with its slot's number beside it. */
+  private Iterator<Batch> tuples(Batch probes) {
+    long[] slots = new long[probes.size()];
+    for (int slot = 0; slot < slots.length; slot++) {
+      slots[slot] = slot;
+    }
+    Batch numbered = probes.beside(new Batch(slots.length, List.of(new LongVector(slots))));
+    BatchSource joined = BatchSource.of(List.of(numbered));
+    for (SpatialJoinOperator join : joins) {
+      joined = join.probeWith(joined);
+    }
+    return read(joined);
+  }
+
+  private Iterator<Batch> read(BatchSource source) {
+    closeSource();
+    open = source;
+    return new AbstractIterator<>() {
+      @Override
+      protected Batch computeNext() {
+        Batch batch = source.next();
+        return batch == null ? endOfData() : batch;
+      }
+    };
+  }
+
+  private static <T, R> Iterator<R> flatMap(Iterator<T> items, Function<T, Iterator<R>> each) {
+    return new AbstractIterator<>() {
+      private Iterator<R> current = Collections.emptyIterator();
+
+      @Override
+      protected R computeNext() {
+        while (!current.hasNext()) {
+          if (!items.hasNext()) {
+            return endOfData();
+          }
+          current = each.apply(items.next());
+        }
+        return current.next();
+      }
+    };
+  }
+
+  private void closeSource() {
+    if (open != null) {
+      open.close();
+      open = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    joins.forEach(SpatialJoinOperator::close);
+    joins.clear();
+    closeSource();
+  }
+}

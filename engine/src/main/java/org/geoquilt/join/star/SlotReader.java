@@ -1,0 +1,148 @@
+package org.geoquilt.join.star;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.scan.BlockCursor;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.SegmentScan;
+
+/** Reads the selected points of one segment in batches, and divides each block's into slots. */
+public final class SlotReader extends AbstractIterator<SlottedPoints> {
+  /** So few rows of a block are quicker to join one by one, together with those of other blocks. */
+  private static final int FEW_ROWS = 24;
+
+  /**
+   * What the joins tell of a segment's points.
+   *
+   * @param edges those that probe with the points, but windows
+   * @param hasWindows whether a row filter of the cursor stands for an edge, and so must be applied
+   * @param inDoubt the keys at which a point may have matches that the indexes do not know
+   */
+  public record Joins(List<IndexedEdge> edges, boolean hasWindows, KeyRanges inDoubt) {}
+
+  private final SegmentScan scan;
+  private final BlockCursor cursor;
+  private final TaskContext context;
+  private final BitSet blocksInDoubt;
+  private final MatchSlots matchSlots;
+  private final int enoughRows;
+
+  /** Null unless totals may stand for a block. */
+  private final BlockTotals totals;
+
+  private final Buffers buffers;
+
+  /** A list whose new places are not cleared. */
+  private static final class Ints {
+    private int[] values = {};
+    private int size;
+
+    int[] grown(int more) {
+      values = IntArrays.grow(values, size + more, size);
+      size += more;
+      return values;
+    }
+
+    int[] drain() {
+      int[] all = Arrays.copyOf(values, size);
+      size = 0;
+      return all;
+    }
+  }
+
+  /** The arrays that the readers of one task share. */
+  static final class Buffers {
+    final Numbering numbering = new Numbering();
+    private final Ints rows = new Ints();
+    private final Ints slots = new Ints();
+    private final Ints probes = new Ints();
+    int[] ofBlock = {};
+  }
+
+  SlotReader(
+      SegmentScan scan,
+      BlockCursor cursor,
+      Joins joins,
+      StoredTotals needs,
+      Buffers buffers,
+      TaskContext context) {
+    this.scan = scan;
+    this.cursor = cursor;
+    this.context = context;
+    this.buffers = buffers;
+    enoughRows = scan.rowsInBatch() * 3 / 4 + 1;
+    blocksInDoubt = scan.groupsAtHome(joins.inDoubt, BlockRows.SIZE);
+    matchSlots = new MatchSlots(joins.edges, buffers.numbering);
+    totals =
+        needs.suffice && needs.keyColumns.isEmpty() && !joins.hasWindows
+            ? new BlockTotals(needs, scan, joins.edges, matchSlots, context)
+            : null;
+  }
+
+  @Override
+  protected SlottedPoints computeNext() {
+    while (cursor.hasNext() && buffers.rows.size < enoughRows) {
+      context.checkpoint();
+      int block = cursor.next();
+      boolean isIndexed = !blocksInDoubt.get(block);
+      if (totals == null || !isIndexed || !totals.add(block, cursor)) {
+        add(block, cursor.select(), isIndexed);
+      } else if (totals.size() >= enoughRows) {
+        return totals.drain();
+      }
+    }
+    if (buffers.rows.size > 0) {
+      return drain();
+    }
+    return totals != null && totals.size() > 0 ? totals.drain() : endOfData();
+  }
+
+  private void add(int block, int count, boolean isIndexed) {
+    if (count == 0) {
+      return;
+    }
+    int first = block * BlockRows.SIZE;
+    int at = buffers.rows.size;
+    int firstSlot = buffers.probes.size;
+    int[] offsets = cursor.rows.offsets();
+    int[] rows = buffers.rows.grown(count);
+    int[] slots = buffers.slots.grown(count);
+    for (int i = 0; i < count; i++) {
+      rows[at + i] = first + offsets[i];
+    }
+    if (!isIndexed || !context.takesFastPath(count > FEW_ROWS) || !matchSlots.open(block, count)) {
+      System.arraycopy(rows, at, buffers.probes.grown(count), firstSlot, count);
+      for (int i = 0; i < count; i++) {
+        slots[at + i] = firstSlot + i;
+      }
+      return;
+    }
+    int[] ofBlock = IntArrays.grow(buffers.ofBlock, count, 0);
+    buffers.ofBlock = ofBlock;
+    int slotCount = matchSlots.assign(offsets, count, ofBlock);
+    for (int i = 0; i < count; i++) {
+      slots[at + i] = firstSlot + ofBlock[i];
+    }
+    int[] probes = buffers.probes.grown(slotCount);
+    for (int slot = 0; slot < slotCount; slot++) {
+      probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
+    }
+    context.count("pre-aggregation", count);
+  }
+
+  private SlottedPoints drain() {
+    Batch points = scan.batch(buffers.rows.drain(), context.ranges());
+    int[] slots = buffers.slots.drain();
+    int[] probes = buffers.probes.drain();
+    return probes.length == points.size()
+        ? SlottedPoints.apart(points)
+        : new SlottedPoints(points, slots, scan.batch(probes, context.ranges()), null, Map.of());
+  }
+}

@@ -1,0 +1,139 @@
+package org.geoquilt.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+
+/**
+ * The rows of an aggregation, seen as a scan of points with joins that treat two points alike if
+ * they lie in the same shapes. Conditions that read the points are lifted above the joins. This is
+ * a view of a plan, and not a step in one.
+ *
+ * <p>The joined rows have the scan's columns, then one integer for the caller's own use, and then
+ * the columns that the edges add.
+ *
+ * @param geometry the scan's column with the points
+ * @param conditions of the joined rows, to be tested in this order
+ * @param columns of the joined rows
+ */
+public record StarJoin(
+    Scan scan, int geometry, List<JoinEdge> edges, List<Expr> conditions, List<Expr> columns) {
+  /** Returns plans whose rows together are those of this one. An outer join may be a union. */
+  public static List<Plan> branchesOf(Plan rows) {
+    return switch (rows) {
+      case Union union -> union.inputs();
+      case Project project when Determinism.canMerge(project) ->
+          branchesOf(project.input()).stream()
+              .<Plan>map(branch -> new Project(branch, project.expressions()))
+              .toList();
+      default -> List.of(rows);
+    };
+  }
+
+  /** Returns nothing unless the plan is a projection of a filter of such joins. */
+  public static Optional<StarJoin> of(Plan rows) {
+    Plan below = rows;
+    while (below instanceof Project project && Determinism.canMerge(project)) {
+      below = project.input();
+    }
+    Expr condition = below instanceof Filter filter ? filter.condition() : Expr.TRUE;
+    below = below instanceof Filter filter ? filter.input() : below;
+    if (!(below instanceof SpatialJoin last) || !isReady(last)) {
+      return Optional.empty();
+    }
+    List<JoinEdge> edges = new ArrayList<>();
+    while (below instanceof SpatialJoin(Plan input, JoinEdge edge)) {
+      edges.addFirst(edge);
+      below = input;
+    }
+    return below instanceof Scan scan
+            && edges.getFirst().probe().geometry() instanceof Expr.Input(int geometry, _)
+            && edges.stream().allMatch(edge -> treatsPointsAlike(edge, geometry, scan))
+            && Determinism.canMove(condition)
+        ? Optional.of(lifting(scan, geometry, edges, condition, ProjectionChain.of(rows).columns()))
+            .filter(star -> star.columns.stream().noneMatch(StarJoin::mayBeLarge))
+        : Optional.empty();
+  }
+
+  /** A quick test of whether any branch of a plan may be a star. */
+  public static boolean mayOccurIn(Plan rows) {
+    return switch (rows) {
+      case Project _, Filter _, Union _ -> rows.inputs().stream().anyMatch(StarJoin::mayOccurIn);
+      case SpatialJoin join -> isReady(join);
+      default -> false;
+    };
+  }
+
+  /** Whether a chain of joins begins with a scan, and waits for no stage to give it a side. */
+  private static boolean isReady(SpatialJoin join) {
+    for (Plan input : join.inputs()) {
+      if (input instanceof Broadcast || input instanceof SpatialShuffle) {
+        return false;
+      }
+    }
+    return join.input() instanceof SpatialJoin below
+        ? isReady(below)
+        : join.input() instanceof Scan;
+  }
+
+  private static boolean treatsPointsAlike(JoinEdge edge, int geometry, Scan scan) {
+    Expr distance = Objects.requireNonNullElse(edge.probe().distance(), Expr.TRUE);
+    return !edge.atReferencePoint()
+        && Determinism.isRepeatable(edge)
+        && !reads(distance, scan)
+        && (edge.kind() == JoinKind.INNER || staysInEdge(edge.residual(), scan))
+        && (edge.probesWith(geometry)
+            ? edge.findsIndexedMatchesAtPoints() || mayBeWindow(edge)
+            : !reads(edge.probe().geometry(), scan));
+  }
+
+  private static boolean mayBeWindow(JoinEdge edge) {
+    return edge.needsMatch() && edge.side() instanceof JoinSide.BroadcastSide;
+  }
+
+  /** A term that may fail must not see the rows that a lifted one would have dropped. */
+  private static boolean staysInEdge(Expr term, Scan scan) {
+    return !reads(term, scan) && !Expressions.mayFail(term);
+  }
+
+  private static boolean reads(Expr expression, Scan scan) {
+    return !expression.inputs().get(0, scan.types().size()).isEmpty();
+  }
+
+  /** A whole batch of computed shapes or arrays may not fit in memory. */
+  public static boolean mayBeLarge(Expr column) {
+    return column instanceof Expr.Call
+        && (column.type().isSpatial()
+            || column.type() == Type.BYTEA
+            || column.type().element() != null);
+  }
+
+  private static StarJoin lifting(
+      Scan scan, int geometry, List<JoinEdge> edges, Expr condition, List<Expr> columns) {
+    IntUnaryOperator moved = column -> column < scan.types().size() ? column : column + 1;
+    List<JoinEdge> bare = new ArrayList<>();
+    List<Expr> lifted = new ArrayList<>();
+    for (JoinEdge edge : edges) {
+      Map<Boolean, List<Expr>> terms =
+          edge.residual().conjuncts().stream()
+              .collect(Collectors.partitioningBy(term -> staysInEdge(term, scan)));
+      bare.add(edge.withResidual(Expr.and(terms.get(true))).renumber(moved));
+      lifted.add(Expr.and(terms.get(false)).renumber(moved));
+    }
+    lifted.add(condition.renumber(moved));
+    return new StarJoin(
+        scan, geometry, bare, lifted, columns.stream().map(each -> each.renumber(moved)).toList());
+  }
+
+  /** Returns the position of the caller's integer, which is the number of the scan's columns. */
+  public int slotColumn() {
+    return scan.types().size();
+  }
+}
