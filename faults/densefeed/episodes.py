@@ -13,8 +13,9 @@ from blackbox.cluster import GATEWAYS
 from blackbox.wire import PATIENCE_SECONDS
 
 from .clients import Client, Feed
+from .locks import current_keeper
 
-SENDER, COMMITTER = GATEWAYS[0], GATEWAYS[-1]  # The gateway with the shortest name commits.
+LONE_GATEWAY = GATEWAYS[-1]
 EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
@@ -40,17 +41,25 @@ class Episodes:
     def heal(self) -> None:
         self._await("three healthy replicas of every tile, at every gateway", self._is_healthy)
 
-    def committer_is_killed(self, node: str = COMMITTER) -> list[str]:
+    def _committer(self) -> str:
+        return current_keeper(self.cluster)
+
+    def _sender(self) -> str:
+        return str(next(gateway for gateway in GATEWAYS if gateway != self._committer()))
+
+    def committer_is_killed(self, sender: str | None = None) -> list[str]:
+        node = sender or self._committer()
         self.history.tell("fault", what="kill the gateway", nodes=[node])
         os.kill(self.cluster.pids(node)[-1], signal.SIGKILL)
-        if node == COMMITTER:  # A coordinator starts its gateway again by itself.
+        if node == LONE_GATEWAY:  # A coordinator starts its gateway again by itself.
             self.cluster.kill(node)
         time.sleep(5)
         return [gateway for gateway in GATEWAYS if gateway != node]
 
-    def committer_is_paused(self, node: str = COMMITTER) -> list[str]:
+    def committer_is_paused(self, sender: str | None = None) -> list[str]:
+        node = sender or self._committer()
         pid = self.cluster.pids(node)[-1]
-        for seconds in (2.9, 3.3, 7):  # The senders fence a committer off after 3 s.
+        for seconds in (2.9, 3.3, 7):
             self.history.tell("fault", what="pause the gateway", nodes=[node])
             with self._gateways_apart():
                 os.kill(pid, signal.SIGSTOP)
@@ -59,16 +68,18 @@ class Episodes:
             time.sleep(3)
         return [gateway for gateway in GATEWAYS if gateway != node]
 
-    def committer_is_cut_off(self, node: str = COMMITTER) -> None:
+    def committer_is_cut_off(self, sender: str | None = None) -> None:
+        node = sender or self._committer()
         self.history.tell("fault", what="isolate", nodes=[node])
         with self._gateways_apart():
             self.cluster.network("isolate", node)
             time.sleep(10)
             self.cluster.network("heal")
 
-    def committer_is_unheard(self, link: tuple[str, str] = (COMMITTER, SENDER)) -> None:
+    def committer_is_unheard(self, reverse: bool = False) -> None:
         """It goes on committing, and one gateway hears none of its answers."""
         for _ in range(2):
+            link = (self._sender(), self._committer()) if reverse else (self._committer(), self._sender())
             self.history.tell("fault", what="cut one way", nodes=link)
             with self._gateways_apart():
                 self.cluster.network("cut", *link)
@@ -77,16 +88,16 @@ class Episodes:
             time.sleep(3)
 
     def sender_is_killed(self) -> list[str]:
-        return self.committer_is_killed(SENDER)
+        return self.committer_is_killed(self._sender())
 
     def sender_is_paused(self) -> list[str]:
-        return self.committer_is_paused(SENDER)
+        return self.committer_is_paused(self._sender())
 
     def sender_is_cut_off(self) -> None:
-        self.committer_is_cut_off(SENDER)
+        self.committer_is_cut_off(self._sender())
 
     def sender_is_unheard(self) -> None:
-        self.committer_is_unheard((SENDER, COMMITTER))
+        self.committer_is_unheard(reverse=True)
 
     def worker_is_killed(self) -> list[str]:
         self._kill(*self._workers(1))

@@ -22,6 +22,12 @@ def record_keepers(cluster: Any, history: Any) -> None:
             history.add("keeper", node=keeper, at=at, unheard=len(GATEWAYS) - 1 - int(declared))
 
 
+def current_keeper(cluster: Any) -> str:
+    """Returns the gateway that has last taken the role of committer and keeper."""
+    logs = [(cluster.directory / "logs" / gateway).read_text() for gateway in GATEWAYS]
+    return str(max(term for log in logs for term in NEW_KEEPER.findall(log))[1])
+
+
 def explains_conflict(transfer: Event, events: dict[str, list[Event]]) -> bool:
     """Returns whether the transfer, or one that changed the same account at the same time, can have been without its locks."""
     rivals = (other for other in events["transfer"] if overlap(transfer, other) and set(other["accounts"]) & set(transfer["accounts"]))

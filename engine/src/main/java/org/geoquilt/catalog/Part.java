@@ -33,6 +33,11 @@ public record Part(
     return new Part(id, nonce, tombstones, facts.rows(), footprint, facts.geometry());
   }
 
+  /** Returns the part with a narrower footprint. None of its rows may lie at these keys. */
+  public Part avoiding(KeyRanges keys) {
+    return new Part(id, nonce, tombstones, rows, footprint.minus(keys), geometry);
+  }
+
   public PartRef ref() {
     return new PartRef(id, nonce, tombstones, footprint);
   }

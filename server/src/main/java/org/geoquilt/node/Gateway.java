@@ -114,9 +114,9 @@ public final class Gateway {
     ControlClient control = new ControlClient(catalog, node.client());
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
-    loads.serveOn(node.server(), node.name());
     GatewayLocks locks = new GatewayLocks(node.name(), catalog, node.client());
     locks.serveOn(node.server());
+    loads.serveOn(node.server(), node.name(), locks.election());
     node.repeat("renew row locks", GatewayLocks.TICK, locks::renew);
     node.repeat("keep row locks", GatewayLocks.TICK, locks::maintainKeeper);
     node.repeat("announce table locks", GatewayLocks.TICK, locks::maintainFastPaths);

@@ -1,14 +1,17 @@
 package org.geoquilt.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.error.SqlException;
@@ -56,6 +59,35 @@ public final class RpcClient implements AutoCloseable {
   public <Q, A> A call(String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
     try (OutgoingCall<Q, A> call = start(peer, method, request, limit, _ -> {})) {
       return call.onlyAnswer();
+    }
+  }
+
+  /**
+   * Waits for the answer too, but asks after each pause whether it is still wanted. If not, it
+   * cancels the call and returns nothing.
+   */
+  public <Q, A> Optional<A> callUnless(
+      String peer,
+      RpcMethod.Unary<Q, A> method,
+      Q request,
+      Duration limit,
+      Duration pause,
+      BooleanSupplier givesUp) {
+    CountDownLatch arrived = new CountDownLatch(1);
+    try (OutgoingCall<Q, A> call =
+        start(peer, method, request, limit, each -> noteEnd(each, arrived))) {
+      while (!Uninterruptibles.awaitUninterruptibly(arrived, pause)) {
+        if (givesUp.getAsBoolean() && !call.hasEnded()) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of(call.onlyAnswer());
+    }
+  }
+
+  private static void noteEnd(OutgoingCall<?, ?> call, CountDownLatch arrived) {
+    if (call.hasEnded() || call.isFull()) {
+      arrived.countDown();
     }
   }
 

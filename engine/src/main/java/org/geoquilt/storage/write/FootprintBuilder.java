@@ -33,6 +33,14 @@ public final class FootprintBuilder {
     return keys.coarsen(MAX_RANGES);
   }
 
+  /** Whether {@link #add(Presence)} needs any of these keys for the row. */
+  static boolean addsAny(Presence presence, KeyRanges keys) {
+    return switch (presence.form()) {
+      case PLACELESS, POINT, GIANT -> presence.isIn(keys);
+      case ORDINARY -> Cell.covering(presence.box(), 0).stream().anyMatch(keys::intersects);
+    };
+  }
+
   void add(Presence presence) {
     switch (presence.form()) {
       case PLACELESS, POINT -> add(presence.homeKey());

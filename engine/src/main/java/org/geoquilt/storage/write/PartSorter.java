@@ -112,6 +112,25 @@ public final class PartSorter implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns false only if these rows, with any ids, add none of the keys to a part's footprint.
+   *
+   * @param tombstones whether they are given as {@link #appendTombstones} takes them
+   */
+  public static boolean mayLieAt(
+      KeyRanges keys, Batch rows, SegmentSchema table, boolean tombstones) {
+    int tiled = tombstones ? (rows.columns().size() > 1 ? 1 : -1) : table.tiled();
+    Vector shapes = tiled < 0 ? null : rows.column(tiled).flat();
+    KeyRanges inAllSlices = keys.inAllSlices();
+    for (int row = 0; row < rows.size(); row++) {
+      Geometry shape = shapes == null ? null : (Geometry) shapes.get(row);
+      if (FootprintBuilder.addsAny(presence(shape, 0, table.isOnGlobe()), inAllSlices)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static Presence presence(Geometry shape, long rowId, boolean onGlobe) {
     return onGlobe ? Presence.of(shape, rowId) : Presence.onPlane(shape, rowId);
   }

@@ -112,7 +112,12 @@ public final class ControlClient implements LoadPreparation {
   /** Called before a commit. Waits a moment if a move is about to cut over. */
   @Override
   public void yieldToCutover() {
-    CutoverPriority.respect(catalog);
+    yieldToCutover(() -> {});
+  }
+
+  @Override
+  public void yieldToCutover(Runnable onPause) {
+    CutoverPriority.respect(catalog, onPause);
   }
 
   @Override

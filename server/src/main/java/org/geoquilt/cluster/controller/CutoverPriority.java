@@ -74,9 +74,10 @@ final class CutoverPriority {
     }
   }
 
-  static void respect(Catalog catalog) {
+  static void respect(Catalog catalog, Runnable onPause) {
     for (int pause = 0; pause < claimed(catalog); pause++) {
       LockSupport.parkNanos(PAUSE.toNanos());
+      onPause.run();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.rpc.RpcClient;
@@ -36,6 +37,7 @@ public final class GatewayLocks {
    */
   private static final Duration CONTENTION_LIMIT = Duration.ofSeconds(1);
 
+  private final String gateway;
   private final RpcClient client;
   private final Supplier<Set<String>> otherGateways;
   private final FastPathLocks fastPath = new FastPathLocks();
@@ -43,20 +45,28 @@ public final class GatewayLocks {
   /** The tables that each transaction wants alone. */
   private final Map<Long, List<Long>> contended = new ConcurrentHashMap<>();
 
-  private final KeeperElection keeper;
+  private final CommitterElection keeper;
   private final Map<Long, TransactionLocks> open = new ConcurrentHashMap<>();
   private final Set<LockRelease> unanswered = ConcurrentHashMap.newKeySet();
   private final AtomicLong items = new AtomicLong();
 
   public GatewayLocks(String gateway, Catalog catalog, RpcClient client) {
+    this.gateway = gateway;
     this.client = client;
     otherGateways = () -> catalog.members().gatewaysBeside(gateway);
-    keeper = new KeeperElection(gateway, catalog, client, () -> declaration(open.keySet()));
+    keeper =
+        new CommitterElection(
+            gateway, catalog, new GatewayMonitor(client), () -> declaration(open.keySet()));
   }
 
   public void serveOn(RpcServer server) {
     keeper.serveOn(server);
     server.serve(LockProtocol.CONTEND, this::closeFastPath);
+  }
+
+  /** Returns the election of the keeper, which is the committer too. */
+  public CommitterElection election() {
+    return keeper;
   }
 
   /** Returns the locks of a session's new transaction. They cost nothing until it asks for one. */
@@ -91,7 +101,7 @@ public final class GatewayLocks {
     public LockOutcome ask(
         TransactionLocks transaction, LockProtocol.Operation request, Runnable onGrant) {
       open.put(transaction.id(), transaction);
-      Optional<KeeperElection.Answer> answer = callUnlessOutOfReach(request);
+      Optional<CommitterElection.Answer> answer = callUnlessOutOfReach(request);
       LockOutcome outcome =
           answer
               .map(given -> ((LockProtocol.Decided) given.reply()).outcome())
@@ -139,6 +149,7 @@ public final class GatewayLocks {
         });
     // Its other locks may be released before the keeper hears of these.
     return new LockProtocol.Declare(
+        gateway,
         declaration(holders).locks().stream()
             .map(
                 all ->
@@ -150,13 +161,15 @@ public final class GatewayLocks {
 
   private void closeAllFastPaths(List<Long> tables) {
     LockProtocol.Contention contention = new LockProtocol.Contention(tables);
-    List<HeldLocks> locks = new ArrayList<>(closeFastPath(contention).locks());
-    client
-        .callAll(otherGateways.get(), LockProtocol.CONTEND, contention, CONTENTION_LIMIT)
-        .values()
-        .forEach(answer -> locks.addAll(answer.locks()));
-    if (!locks.isEmpty()) {
-      Optional<KeeperElection.Answer> _ = callUnlessOutOfReach(new LockProtocol.Declare(locks));
+    List<LockProtocol.Declare> declarations = new ArrayList<>(List.of(closeFastPath(contention)));
+    declarations.addAll(
+        client
+            .callAll(otherGateways.get(), LockProtocol.CONTEND, contention, CONTENTION_LIMIT)
+            .values());
+    for (LockProtocol.Declare declaration : declarations) {
+      if (!declaration.locks().isEmpty()) {
+        Optional<CommitterElection.Answer> _ = callUnlessOutOfReach(declaration);
+      }
     }
   }
 
@@ -176,7 +189,8 @@ public final class GatewayLocks {
   }
 
   /** Only {@link #renew} keeps trying a keeper that is out of reach, so no client waits for it. */
-  private Optional<KeeperElection.Answer> callUnlessOutOfReach(LockProtocol.Operation operation) {
+  private Optional<CommitterElection.Answer> callUnlessOutOfReach(
+      LockProtocol.Operation operation) {
     // A cancellation in the middle of a call would be taken for a failure of the keeper.
     return keeper.isOutOfReach()
         ? Optional.empty()
@@ -205,16 +219,17 @@ public final class GatewayLocks {
 
   /** If this fails, the next renewal finds the same locks missing. */
   private void declare(LockProtocol.Declare declaration) {
-    Optional<KeeperElection.Answer> _ = keeper.call(declaration);
+    Optional<CommitterElection.Answer> _ = keeper.call(declaration);
   }
 
-  /** Does the keeper's periodic work, if this gateway is the keeper. */
+  /** Follows the election, and does the keeper's periodic work if this gateway has the role. */
   public void maintainKeeper() {
     keeper.maintain();
   }
 
   private LockProtocol.Declare declaration(Collection<Long> transactions) {
     return new LockProtocol.Declare(
+        gateway,
         transactions.stream()
             .map(open::get)
             .filter(Objects::nonNull)

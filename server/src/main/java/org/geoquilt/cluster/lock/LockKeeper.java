@@ -7,12 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.rpc.RpcClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,16 +22,18 @@ final class LockKeeper {
   /** A waiting statement asks again after this long, and so notices a cancellation. */
   private static final long POLL_MILLIS = 100;
 
-  /** All locking stands still while a new keeper waits for the gateways to declare their locks. */
+  /** All locking stands still while a new keeper waits for a gateway that is not lost. */
   private static final Duration DECLARATION_LIMIT = Duration.ofSeconds(2);
 
   private final LockKeeperTerm term;
   private final Catalog catalog;
+  private final GatewayMonitor monitor;
   private final int recoveriesAtStart;
   private final LockTable table = new LockTable();
 
   /** It queues requests at once, but grants none before {@link #rebuild} has ended. */
-  LockKeeper(LockKeeperTerm term, Catalog catalog) {
+  LockKeeper(LockKeeperTerm term, Catalog catalog, GatewayMonitor monitor) {
+    this.monitor = monitor;
     this.term = term;
     this.catalog = catalog;
     recoveriesAtStart = catalog.lockKeeper().recoveriesSeen();
@@ -48,12 +49,19 @@ final class LockKeeper {
         && catalog.lockKeeper().recoveriesSeen() == recoveriesAtStart;
   }
 
-  /** Collects the locks of this gateway and of all others that are alive. */
-  void rebuild(LockProtocol.Declare own, RpcClient client) {
+  /** Collects the locks of this gateway and of all others that are not lost. */
+  void rebuild(LockProtocol.Declare own) {
     Set<String> others = catalog.members().gatewaysBeside(term.gateway());
-    Map<String, LockProtocol.Declare> answers =
-        client.callAll(others, LockProtocol.ANNOUNCE, term, DECLARATION_LIMIT);
-    declare(term.gateway(), own);
+    List<CompletableFuture<Optional<LockProtocol.Declare>>> calls =
+        others.stream()
+            .map(
+                other ->
+                    CompletableFuture.supplyAsync(
+                        () -> announce(other), Thread::startVirtualThread))
+            .toList();
+    List<LockProtocol.Declare> answers =
+        calls.stream().flatMap(call -> call.join().stream()).toList();
+    declare(own);
     answers.forEach(this::declare);
     try (SnapshotPin latest = catalog.pin()) {
       table.open(latest.snapshot().version());
@@ -66,10 +74,20 @@ final class LockKeeper {
         others.size());
   }
 
+  private Optional<LockProtocol.Declare> announce(String gateway) {
+    return monitor.call(
+        gateway, LockProtocol.ANNOUNCE, term, DECLARATION_LIMIT, () -> isLost(gateway));
+  }
+
+  private boolean isLost(String gateway) {
+    return !gateway.equals(term.gateway())
+        && monitor.verdictOn(gateway) == GatewayMonitor.Verdict.LOST;
+  }
+
   LockProtocol.Reply answer(String gateway, LockProtocol.Operation operation) {
     return switch (operation) {
       case LockProtocol.Acquire(LockRequest request) ->
-          poll(request.transaction(), table.acquire(request, staysAlive(gateway)));
+          poll(request.transaction(), table.acquire(request, holder(gateway)));
       case LockProtocol.Await(long transaction, int first) ->
           poll(transaction, table.await(transaction, first));
       case LockProtocol.Release(List<LockRelease> releases) -> {
@@ -80,7 +98,7 @@ final class LockKeeper {
           new LockProtocol.Done(
               claims.keySet().stream().filter(id -> table.renew(id) < claims.get(id)).toList());
       case LockProtocol.Declare declaration -> {
-        declare(gateway, declaration);
+        declare(declaration);
         yield new LockProtocol.Done(List.of());
       }
     };
@@ -90,8 +108,8 @@ final class LockKeeper {
     table.expire();
   }
 
-  private void declare(String gateway, LockProtocol.Declare declaration) {
-    declaration.locks().forEach(locks -> table.declare(locks, staysAlive(gateway)));
+  private void declare(LockProtocol.Declare declaration) {
+    declaration.locks().forEach(locks -> table.declare(locks, holder(declaration.gateway())));
   }
 
   private LockProtocol.Reply poll(long transaction, CompletableFuture<LockOutcome> outcome) {
@@ -100,16 +118,29 @@ final class LockKeeper {
             .thenApply(Optional::of)
             .completeOnTimeout(Optional.empty(), POLL_MILLIS, TimeUnit.MILLISECONDS)
             .join()
-            .orElseGet(() -> new LockOutcome.Waiting(table.blockersOf(transaction))));
+            .orElseGet(() -> stillWaiting(transaction)));
   }
 
-  /** Returns a test that fails once the gateway is down, or has started anew. */
-  private BooleanSupplier staysAlive(String gateway) {
+  private LockOutcome stillWaiting(long transaction) {
+    table.evictLostBlockersOf(transaction);
+    return new LockOutcome.Waiting(table.blockersOf(transaction));
+  }
+
+  private HolderGateway holder(String gateway) {
     Optional<Long> first = cached(gateway).map(Member::incarnation);
-    return () ->
-        cached(gateway)
+    return new HolderGateway() {
+      @Override
+      public boolean isListedAsUp() {
+        return cached(gateway)
             .map(now -> now.isAlive() && first.orElse(now.incarnation()) == now.incarnation())
             .orElse(true);
+      }
+
+      @Override
+      public boolean isLost() {
+        return LockKeeper.this.isLost(gateway);
+      }
+    };
   }
 
   private Optional<Member> cached(String name) {

@@ -20,7 +20,8 @@ final class LockProtocol {
   /** Renews the leases of these transactions, each given with its number of claims. */
   record Renew(Map<Long, Integer> claims) implements Operation {}
 
-  record Declare(List<HeldLocks> locks) implements Operation {}
+  /** Tells the keeper of locks that this gateway's transactions hold. */
+  record Declare(String gateway, List<HeldLocks> locks) implements Operation {}
 
   record Call(long term, String gateway, Operation operation) {}
 

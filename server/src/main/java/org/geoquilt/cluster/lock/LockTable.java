@@ -24,7 +24,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,8 +34,9 @@ import org.geoquilt.cluster.lock.SpaceHolders.Taken;
  * graph. A request is granted as a whole, once nobody holds any of its items and no earlier request
  * wants one. It may pass an earlier request only if that one waits for its transaction anyway.
  *
- * <p>A transaction keeps its locks until it releases them, or its gateway stops renewing them. The
- * gateways bound the table's size; see {@link TransactionLocks}. Thread-safe.
+ * <p>A transaction keeps its locks until it releases them, its gateway stops renewing them, or that
+ * gateway is lost while another transaction waits. The gateways bound the table's size; see {@link
+ * TransactionLocks}. Thread-safe.
  */
 final class LockTable {
   /** A transaction that is not renewed for so many calls of {@link #expire} is forgotten. */
@@ -51,7 +51,7 @@ final class LockTable {
 
   private static final class Owner {
     final long transaction;
-    final BooleanSupplier isGatewayAlive;
+    final HolderGateway gateway;
     final NavigableMap<Integer, Taken> held = new TreeMap<>();
 
     /** The numbers of the claims that it has given up. A declaration may arrive after that. */
@@ -73,9 +73,9 @@ final class LockTable {
     /** A cycle is closed by a new request, by declared locks, or by a row that gets a locked id. */
     boolean isKnownToBeInNoCycle;
 
-    Owner(long transaction, BooleanSupplier isGatewayAlive) {
+    Owner(long transaction, HolderGateway gateway) {
       this.transaction = transaction;
-      this.isGatewayAlive = isGatewayAlive;
+      this.gateway = gateway;
     }
   }
 
@@ -102,14 +102,9 @@ final class LockTable {
     grantToQueue();
   }
 
-  /**
-   * Queues a request, and returns what completes when it is granted or refused.
-   *
-   * @param isGatewayAlive must not block
-   */
-  synchronized CompletableFuture<LockOutcome> acquire(
-      LockRequest request, BooleanSupplier isGatewayAlive) {
-    Owner owner = ownerOf(request.transaction(), isGatewayAlive);
+  /** Queues a request, and returns what completes when it is granted or refused. */
+  synchronized CompletableFuture<LockOutcome> acquire(LockRequest request, HolderGateway gateway) {
+    Owner owner = ownerOf(request.transaction(), gateway);
     if (owner != null && owner.lastRequest < request.first()) {
       boolean restarts = !owner.held.subMap(request.replacedFrom(), request.first()).isEmpty();
       boolean replaces = request.replacedFrom() < request.first();
@@ -163,9 +158,30 @@ final class LockTable {
         .toList();
   }
 
+  /**
+   * Ends the transactions of lost gateways that hold up this one. Those that hold up nobody keep
+   * their leases, so a gateway that was only paused mostly loses nothing.
+   */
+  synchronized void evictLostBlockersOf(long transaction) {
+    List<Owner> lost =
+        Stream.ofNullable(owners.get(transaction))
+            .flatMap(this::allAgainst)
+            .distinct()
+            .filter(blocker -> blocker.gateway.isLost())
+            .toList();
+    if (!lost.isEmpty()) {
+      lost.forEach(this::evict);
+      grantToQueue();
+    }
+  }
+
+  private void evict(Owner owner) {
+    apply(LockRelease.atEnd(owner.transaction, LockRelease.IN_DOUBT, Map.of()));
+  }
+
   /** Takes note of locks that an earlier keeper has granted, or that have expired here. */
-  synchronized void declare(HeldLocks locks, BooleanSupplier isGatewayAlive) {
-    Owner owner = ownerOf(locks.transaction(), isGatewayAlive);
+  synchronized void declare(HeldLocks locks, HolderGateway gateway) {
+    Owner owner = ownerOf(locks.transaction(), gateway);
     if (owner != null) {
       new TreeMap<>(Maps.filterKeys(locks.claims(), number -> !owner.released.contains(number)))
           .forEach((number, claim) -> take(owner, number, claim, LongStream.of(claim.items())));
@@ -186,15 +202,13 @@ final class LockTable {
 
   /** Counts one tick. Leases go by ticks, so that a pause of the keeper itself ends none. */
   synchronized void expire() {
-    Map.copyOf(owners)
-        .forEach(
-            (transaction, owner) -> {
-              int silence = ++owner.silentTicks;
-              if (silence > LEASE_TICKS
-                  || (silence > LEASE_TICKS_IF_DOWN && !owner.isGatewayAlive.getAsBoolean())) {
-                apply(LockRelease.atEnd(transaction, LockRelease.IN_DOUBT, Map.of()));
-              }
-            });
+    for (Owner owner : List.copyOf(owners.values())) {
+      int silence = ++owner.silentTicks;
+      if (silence > LEASE_TICKS
+          || (silence > LEASE_TICKS_IF_DOWN && !owner.gateway.isListedAsUp())) {
+        evict(owner);
+      }
+    }
     grantToQueue();
   }
 
@@ -219,10 +233,10 @@ final class LockTable {
   }
 
   /** Returns null if the transaction has ended. */
-  private Owner ownerOf(long transaction, BooleanSupplier isGatewayAlive) {
+  private Owner ownerOf(long transaction, HolderGateway gateway) {
     return ended.contains(transaction)
         ? null
-        : owners.computeIfAbsent(transaction, _ -> new Owner(transaction, isGatewayAlive));
+        : owners.computeIfAbsent(transaction, _ -> new Owner(transaction, gateway));
   }
 
   private void apply(LockRelease release) {

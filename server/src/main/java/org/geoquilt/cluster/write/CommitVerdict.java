@@ -27,9 +27,6 @@ sealed interface CommitVerdict {
   /** The committer does not know all that was written since the load's checks. */
   record Outdated() implements CommitVerdict {}
 
-  /** Its epoch could not be stored, which may be the fault of any load or of the committer. */
-  record EpochFailed() implements CommitVerdict {}
-
   /** It must commit by itself, which finds the exact error if there is one. */
   record Declined() implements CommitVerdict {}
 }

@@ -6,9 +6,9 @@ interface Committers {
   Committers NONE = (_, _) -> new CommitVerdict.Declined();
 
   /**
-   * Waits for the verdict, for a bounded time. It never fails.
+   * Waits for the verdict, for as long as the committer is well. It never fails.
    *
-   * @param locally whether to use this gateway's own committer, whichever the others use
+   * @param wasInDoubt whether an earlier attempt of this load has got no verdict
    */
-  CommitVerdict submit(SmallLoad load, boolean locally);
+  CommitVerdict submit(SmallLoad load, boolean wasInDoubt);
 }

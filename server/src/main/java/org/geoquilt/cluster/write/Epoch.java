@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.Lease;
@@ -40,11 +41,16 @@ final class Epoch implements AutoCloseable {
   private Snapshot after;
   private boolean closed;
 
-  /** The loads must have been admitted together at this head. It closes the transport. */
+  /**
+   * The loads must have been admitted together at this head. It closes the transport.
+   *
+   * @param avoided keys that no load touches. A footprint has few ranges, and might include them
+   */
   Epoch(
       Catalog catalog,
       Snapshot head,
       List<SmallLoad> loads,
+      KeyRanges avoided,
       LoadPreparation preparation,
       Transport transport,
       SortSpace room) {
@@ -64,7 +70,10 @@ final class Epoch implements AutoCloseable {
     writes = new WriteSet(head);
     sorters =
         new PartSorters(
-            catalog, lease, room, (table, part) -> writes.put(writes.edit(table).adding(part)));
+            catalog,
+            lease,
+            room,
+            (table, part) -> writes.put(writes.edit(table).adding(part.avoiding(avoided))));
     committer =
         new LoadCommitter(
             catalog,
@@ -84,10 +93,24 @@ final class Epoch implements AutoCloseable {
             .count();
   }
 
-  /** Sorts the rows, and returns when a quorum has synced them. */
-  void replicate(EpochStatistics statistics) {
+  /**
+   * Sorts the rows, and returns when a quorum has synced them.
+   *
+   * @param checkpoint called every so often while it waits; it throws to stop waiting
+   */
+  void replicate(EpochStatistics statistics, Runnable checkpoint) {
     editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
-    committer.replicateEpoch();
+    committer.replicateEpoch(checkpoint);
+  }
+
+  /** Tells a checkpoint what the epoch is waiting for. */
+  Stall stall() {
+    return committer.writer().stall();
+  }
+
+  /** Whether it has failed because some tile had no quorum for too long. */
+  boolean wasRefused() {
+    return committer.writer().hasRefused();
   }
 
   /**

@@ -1,19 +1,18 @@
 package org.geoquilt.cluster.write;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
+import org.geoquilt.cluster.health.GatewayMonitor;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Group commit, as the committer sees it: it turns waiting loads into an {@link Epoch}. It keeps
@@ -21,194 +20,169 @@ import org.slf4j.LoggerFactory;
  * moment. It is only fastest if all gateways use the same one.
  *
  * <p>Epochs are pipelined. One thread calls {@link #begin} and {@link #finish}, which make all
- * decisions. Between the two, any thread may {@linkplain Round#replicate replicate} an epoch, so
- * that waiting for its workers holds up no other. Epochs may finish in any order.
+ * decisions and never wait for a worker. Between the two, any thread may {@linkplain
+ * EpochRound#replicate replicate} an epoch. Epochs may finish in any order.
+ *
+ * <p>While a region has no quorum, the loads that touch it are <em>held</em>, and the others go on
+ * without them. Held loads get epochs of their own, which wait as long as any load would.
  */
 final class EpochCommitter {
-  private static final Logger LOG = LoggerFactory.getLogger(EpochCommitter.class);
-
   /** A load that has been put off so often goes back to its sender. */
   private static final int MAX_ROUNDS = 8;
 
-  /** A load that waits for its verdict. */
-  static final class Submission {
-    final SmallLoad load;
-    final CompletableFuture<CommitVerdict> verdict = new CompletableFuture<>();
-    private int rounds;
+  /** While a stall lasts, the held loads get an epoch this often. */
+  private static final Duration HELD_INTERVAL = Duration.ofSeconds(1);
 
-    Submission(SmallLoad load) {
-      this.load = load;
-    }
-  }
+  /** A stall that no epoch is waiting out is avoided for this long. */
+  private static final Duration STALL_MEMORY = Duration.ofSeconds(5);
 
-  private final Catalog catalog;
-  private final LoadPreparation preparation;
-  private final Supplier<Transport> transports;
-  private final SortSpace room;
-  private final EpochValidator validator;
-  private final EpochStatistics statistics = new EpochStatistics();
-  private final List<Round> unfinished = new ArrayList<>();
+  /** Each range that is avoided may add one to the footprint of a part. */
+  private static final int MAX_AVOIDED_RANGES = 32;
+
+  /** An epoch that takes no step for so long has a fault of this gateway's, such as no catalog. */
+  private static final Duration STUCK = Duration.ofSeconds(1);
+
+  private final EpochRound.Shared shared;
+  private final List<EpochRound> unfinished = new CopyOnWriteArrayList<>();
   private final List<Submission> putOff = new ArrayList<>();
+  private final Deque<Submission> held = new ArrayDeque<>();
+  private long lastHeldEpoch;
+  private Stall lastStall = Stall.NONE;
+  private long lastStallAt;
+  private volatile long yieldedAt;
 
+  /** The clock counts nanoseconds. */
   EpochCommitter(
       Catalog catalog,
       LoadPreparation preparation,
       Supplier<Transport> transports,
-      SortSpace room) {
-    this.catalog = catalog;
-    this.preparation = preparation;
-    this.transports = transports;
-    this.room = room;
-    validator = new EpochValidator(catalog);
+      SortSpace room,
+      LongSupplier clock) {
+    shared =
+        new EpochRound.Shared(
+            catalog,
+            preparation,
+            transports,
+            room,
+            clock,
+            new EpochValidator(catalog),
+            new EpochStatistics());
+    yieldedAt = now();
+  }
+
+  private long now() {
+    return shared.clock().getAsLong();
   }
 
   /** Admits those of the loads that can commit together. It never fails. */
-  Round begin(List<Submission> waiting) {
-    Round round = new Round(waiting);
-    round.attempt(round::begin);
+  EpochRound begin(List<Submission> waiting) {
+    KeyRanges stalled = stalledKeys();
+    EpochRound round = new EpochRound(shared, waiting, Stall.NONE);
+    held.addAll(round.avoid(stalled));
+    return admit(round);
+  }
+
+  /** Whether it is time for {@link #beginHeld}. */
+  boolean areHeldDue() {
+    return !held.isEmpty()
+        && (!isWaitingOutAStall() || now() - lastHeldEpoch >= HELD_INTERVAL.toNanos());
+  }
+
+  /** Does as {@link #begin} for the held loads. */
+  EpochRound beginHeld() {
+    lastHeldEpoch = now();
+    Stall expected = new Stall(stalledKeys(), lastStall.workers());
+    return admit(new EpochRound(shared, Submission.takeEpoch(held), expected));
+  }
+
+  private EpochRound admit(EpochRound round) {
+    List<SmallLoad> inFlight =
+        unfinished.stream().flatMap(each -> each.admitted().stream()).toList();
     unfinished.add(round);
+    round.begin(inFlight);
+    if (round.admitted().isEmpty() && !inFlight.isEmpty()) {
+      // They collide with loads in flight, and are due when one of those epochs ends.
+      putOff(round);
+    }
     return round;
+  }
+
+  private boolean isWaitingOutAStall() {
+    return unfinished.stream().anyMatch(round -> round.stall().exists());
+  }
+
+  private KeyRanges stalledKeys() {
+    if (now() - lastStallAt > STALL_MEMORY.toNanos()) {
+      lastStall = Stall.NONE;
+    }
+    return unfinished.stream()
+        .map(round -> round.stall().keys())
+        .reduce(lastStall.keys(), KeyRanges::union)
+        .coarsen(MAX_AVOIDED_RANGES);
   }
 
   /**
    * Commits a replicated epoch, and returns the loads that were put off and may now try again. It
    * never fails.
    */
-  List<Submission> finish(Round round) {
-    round.attempt(round::commit);
+  List<Submission> finish(EpochRound round) {
+    boolean committed = round.commit(this::yieldToCutover);
     unfinished.remove(round);
-    Collection<Submission> waiting = round.byTicket.values();
-    for (Submission each : waiting) {
-      if (++each.rounds == MAX_ROUNDS) {
-        each.verdict.complete(new CommitVerdict.Declined());
-      }
+    boolean hasPutOff = putOff(round);
+    if (committed && round.hasStalled()) {
+      lastStall = Stall.NONE;
+    } else if (round.stall().exists() && !round.admitted().isEmpty()) {
+      lastStall = round.stall();
+      lastStallAt = now();
     }
-    waiting.stream().filter(each -> !each.verdict.isDone()).forEach(putOff::add);
-    if (round.isEmpty() && !unfinished.isEmpty()) {
-      // The loads that they collide with are still in flight.
+    if (round.admitted().isEmpty() && !hasPutOff) {
       return List.of();
     }
-    List<Submission> due = List.copyOf(putOff);
+    List<Submission> due = new ArrayList<>(putOff);
     putOff.clear();
+    if (!held.isEmpty() && stalledKeys().isEmpty()) {
+      due.addAll(held);
+      held.clear();
+    }
     return due;
   }
 
-  /** The work for one epoch. Only the first verdict that a load is given counts. */
-  final class Round {
-    private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
-    private List<SmallLoad> admitted = List.of();
-    private long checkedVersion;
-    private int attempts;
-    private long token;
-    private Snapshot base;
-    private Epoch epoch;
-    private boolean failed;
-
-    /** Whether another commit, or a revoked token, has made an admitted load unfit. */
-    private boolean overtaken;
-
-    private Round(List<Submission> waiting) {
-      waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
-    }
-
-    private void attempt(Runnable step) {
-      try {
-        if (!failed) {
-          step.run();
-        }
-      } catch (RuntimeException | VirtualMachineError failure) {
-        fail(failure);
+  /** Returns whether the round had any load without a verdict. */
+  private boolean putOff(EpochRound round) {
+    List<Submission> undecided = round.takeUndecided();
+    for (Submission each : undecided) {
+      if (++each.rounds == MAX_ROUNDS) {
+        each.verdict.complete(new CommitVerdict.Declined());
+      } else {
+        putOff.add(each);
       }
     }
+    return !undecided.isEmpty();
+  }
 
-    private void begin() {
-      List<SmallLoad> loads = byTicket.values().stream().map(each -> each.load).toList();
-      base = readHead(loads);
-      admitted =
-          admit(loads, unfinished.stream().flatMap(each -> each.admitted.stream()).toList(), base);
-    }
+  /** Any other committer would have to wait as long, so the pauses do not count as being stuck. */
+  private void yieldToCutover() {
+    shared.preparation().yieldToCutover(() -> yieldedAt = now());
+  }
 
-    private boolean isEmpty() {
-      return admitted.isEmpty();
-    }
+  /** Whether it has no load at all. */
+  boolean isIdle() {
+    return unfinished.isEmpty() && held.isEmpty();
+  }
 
-    /** Returns when a quorum has synced the rows, or the loads have been told that none has. */
-    void replicate() {
-      if (!isEmpty()) {
-        attempt(
-            () -> {
-              epoch = new Epoch(catalog, base, admitted, preparation, transports.get(), room);
-              epoch.replicate(statistics);
-            });
-      }
-    }
+  /** Counts the epochs in flight, without those that wait out a stall. Any thread may ask. */
+  int movingEpochs() {
+    return (int) unfinished.stream().filter(round -> !round.stall().exists()).count();
+  }
 
-    private void commit() {
-      if (!isEmpty()) {
-        long version = epoch.commit(this::requireStillFit);
-        settle(load -> new CommitVerdict.Committed(version, epoch.firstRowIdsOf(load)));
-        epoch.reportTo(validator);
-        epoch.close();
-      }
-    }
-
-    /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
-    private Snapshot readHead(List<SmallLoad> loads) {
-      Snapshot head = catalog.latest();
-      token = catalog.fence().lastToken();
-      if (loads.stream()
-          .map(SmallLoad::ticket)
-          .allMatch(ticket -> ticket.token() == token && ticket.after() <= head.version())) {
-        return head;
-      }
-      catalog.mark();
-      token = catalog.fence().readToken();
-      return catalog.latest();
-    }
-
-    private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head) {
-      EpochValidator.Decision decision = validator.decide(loads, inFlight, head, token);
-      decision
-          .rejected()
-          .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
-      checkedVersion = head.version();
-      return decision.admitted();
-    }
-
-    /** This runs within the compare-and-set, and so decides. The first check only saves work. */
-    private void requireStillFit(Snapshot head) {
-      long checkedToken = token;
-      boolean unchanged = attempts++ == 0 && head.version() == checkedVersion;
-      token = catalog.fence().readToken();
-      if ((!unchanged || token != checkedToken)
-          && admit(admitted, List.of(), head).size() < admitted.size()) {
-        overtaken = true;
-        throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the epoch was overtaken");
-      }
-    }
-
-    private void settle(Function<SmallLoad, CommitVerdict> verdicts) {
-      admitted.forEach(
-          load -> byTicket.get(load.ticket().id()).verdict.complete(verdicts.apply(load)));
-    }
-
-    /** Any one load may be the cause, so each is left to commit, or to fail, by itself. */
-    private void fail(Throwable failure) {
-      failed = true;
-      if (epoch != null && epoch.mayBeVisible()) {
-        settle(_ -> new CommitVerdict.InDoubt());
-      }
-      if (!overtaken) {
-        byTicket.values().forEach(each -> each.verdict.complete(new CommitVerdict.EpochFailed()));
-        LOG.warn(
-            "an epoch of {} loads failed: {}",
-            byTicket.size(),
-            failure.getMessage(),
-            failure instanceof SqlException ? null : failure);
-      }
-      if (epoch != null) {
-        epoch.close();
-      }
-    }
+  /** Says whether its epochs move. Any thread may ask. */
+  GatewayMonitor.Status status() {
+    long longAgo = now() - STUCK.toNanos();
+    return new GatewayMonitor.Status(
+        yieldedAt - longAgo < 0
+            && unfinished.stream().anyMatch(round -> round.lastStep() - longAgo < 0),
+        unfinished.stream()
+            .flatMap(round -> round.stall().workers().stream())
+            .collect(toUnmodifiableSet()));
   }
 }

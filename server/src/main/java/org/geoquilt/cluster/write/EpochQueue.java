@@ -3,14 +3,15 @@ package org.geoquilt.cluster.write;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.runtime.FailStop;
 
 /**
@@ -19,8 +20,6 @@ import org.geoquilt.runtime.FailStop;
  * it has outstanding, and so bounds the queue.
  */
 final class EpochQueue {
-  private static final int MAX_EPOCH_LOADS = 1024;
-  private static final long MAX_EPOCH_BYTES = 4 * UnsortedRows.MAX_BYTES;
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(5);
 
   private final EpochCommitter committer;
@@ -28,17 +27,14 @@ final class EpochQueue {
       Executors.newCachedThreadPool(threads("replicate epochs").factory());
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition due = lock.newCondition();
-  private final Deque<EpochCommitter.Submission> waiting = new ArrayDeque<>();
-  private final Deque<EpochCommitter.Round> replicated = new ArrayDeque<>();
+  private final Deque<Submission> waiting = new ArrayDeque<>();
+  private final Deque<EpochRound> replicated = new ArrayDeque<>();
   private final EpochPacing pacing = new EpochPacing(System.nanoTime());
 
   /** How many loads have not had their verdicts. */
   private final AtomicInteger unanswered = new AtomicInteger();
 
   private boolean running;
-
-  /** How many epochs have begun, and are not finished. */
-  private int inFlight;
 
   EpochQueue(EpochCommitter committer) {
     this.committer = committer;
@@ -48,9 +44,9 @@ final class EpochQueue {
     return Thread.ofPlatform().daemon().name(name).uncaughtExceptionHandler(FailStop::stop);
   }
 
-  /** Waits for the load's verdict. Every step of an epoch has a time limit. */
-  CommitVerdict submit(SmallLoad load) {
-    EpochCommitter.Submission submission = new EpochCommitter.Submission(load);
+  /** Returns the verdict to come. Every step of an epoch has a time limit. */
+  CompletableFuture<CommitVerdict> submit(SmallLoad load) {
+    Submission submission = new Submission(load);
     lock.lock();
     try {
       if (!running) {
@@ -60,15 +56,17 @@ final class EpochQueue {
       waiting.add(submission);
       long now = System.nanoTime();
       pacing.arrived(now, unanswered.incrementAndGet());
-      if (waiting.size() == 1 || pacing.delay(now, waiting.size(), inFlight) == 0) {
+      if (waiting.size() == 1 || pacing.delay(now, waiting.size(), committer.movingEpochs()) == 0) {
         due.signal();
       }
     } finally {
       lock.unlock();
     }
-    CommitVerdict verdict = submission.verdict.join();
-    unanswered.decrementAndGet();
-    return verdict;
+    return submission.verdict.whenComplete((_, _) -> unanswered.decrementAndGet());
+  }
+
+  GatewayMonitor.Status status() {
+    return committer.status();
   }
 
   private void run() {
@@ -84,39 +82,32 @@ final class EpochQueue {
       long idleUntil = System.nanoTime() + IDLE_LIMIT.toNanos();
       while (replicated.isEmpty()) {
         long now = System.nanoTime();
-        if (waiting.isEmpty() && inFlight == 0 && now - idleUntil >= 0) {
+        boolean isIdle = committer.isIdle();
+        if (waiting.isEmpty() && isIdle && now - idleUntil >= 0) {
           running = false;
           return null;
+        } else if (committer.areHeldDue()) {
+          return () -> replicate(committer.beginHeld());
         }
         long delay =
-            waiting.isEmpty() ? IDLE_LIMIT.toNanos() : pacing.delay(now, waiting.size(), inFlight);
+            waiting.isEmpty()
+                ? (isIdle ? IDLE_LIMIT : EpochPacing.INTERVAL).toNanos()
+                : pacing.delay(now, waiting.size(), committer.movingEpochs());
         if (delay == 0) {
           pacing.started(now);
-          inFlight++;
-          List<EpochCommitter.Submission> loads = takeLoads();
-          return () -> begin(loads);
+          List<Submission> loads = Submission.takeEpoch(waiting);
+          return () -> replicate(committer.begin(loads));
         }
         boolean _ = Uninterruptibles.awaitUninterruptibly(due, Duration.ofNanos(delay));
       }
-      EpochCommitter.Round round = replicated.remove();
+      EpochRound round = replicated.remove();
       return () -> finish(round);
     } finally {
       lock.unlock();
     }
   }
 
-  private List<EpochCommitter.Submission> takeLoads() {
-    List<EpochCommitter.Submission> loads = new ArrayList<>();
-    long bytes = 0;
-    while (!waiting.isEmpty() && loads.size() < MAX_EPOCH_LOADS && bytes < MAX_EPOCH_BYTES) {
-      loads.add(waiting.remove());
-      bytes += loads.getLast().load.bytes();
-    }
-    return loads;
-  }
-
-  private void begin(List<EpochCommitter.Submission> loads) {
-    EpochCommitter.Round round = committer.begin(loads);
+  private void replicate(EpochRound round) {
     replicators.execute(
         () -> {
           round.replicate();
@@ -130,11 +121,10 @@ final class EpochQueue {
         });
   }
 
-  private void finish(EpochCommitter.Round round) {
-    List<EpochCommitter.Submission> putOff = committer.finish(round);
+  private void finish(EpochRound round) {
+    List<Submission> putOff = committer.finish(round);
     lock.lock();
     try {
-      inFlight--;
       putOff.reversed().forEach(waiting::addFirst);
     } finally {
       lock.unlock();

@@ -38,6 +38,7 @@ final class EpochTransport implements Transport {
   private final Map<String, Long> openBytes;
 
   private final Set<String> lagging;
+  private final FetchProgress fetches = new FetchProgress();
   private final Map<String, List<ReplicaRequest>> unsent = new LinkedHashMap<>();
   private final BlockingQueue<List<ReplicaRequest.Report>> reports = new LinkedBlockingQueue<>();
 
@@ -126,6 +127,7 @@ final class EpochTransport implements Transport {
       String worker, SegmentProtocol.Append append, List<ReplicaRequest> requests) {
     try {
       SegmentProtocol.Held held = client.call(worker, SegmentProtocol.APPEND, append, CALL_LIMIT);
+      fetches.note(worker, held);
       return requests.stream()
           .<ReplicaRequest.Report>map(
               request ->
@@ -152,6 +154,11 @@ final class EpochTransport implements Transport {
   @Override
   public boolean hasProgressed() {
     return false;
+  }
+
+  @Override
+  public boolean hasFetched(String worker) {
+    return fetches.hasFetched(worker);
   }
 
   @Override

@@ -90,10 +90,10 @@ final class GroupCommit {
   Optional<LoadRecord> commit(
       LoadRequest request, List<SmallLoad.SequenceOrigin> origins, LoadQueries queries) {
     Snapshot seen = writes.base();
-    boolean locally = false;
+    boolean wasInDoubt = false;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       SmallLoad load = describe(request, origins, seen);
-      CommitVerdict verdict = submit(load, locally);
+      CommitVerdict verdict = submit(load, wasInDoubt);
       switch (verdict) {
         case CommitVerdict.Committed(long version, Map<Long, Long> firstRowIds) -> {
           firstRowIds.forEach(rows()::noteNumbered);
@@ -101,7 +101,7 @@ final class GroupCommit {
         }
         case CommitVerdict.Refused(SqlState state, String message, String hint) ->
             throw new SqlException(state, message, hint, null);
-        case CommitVerdict.InDoubt _ -> locally = true;
+        case CommitVerdict.InDoubt _ -> wasInDoubt = true;
         case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
         case CommitVerdict.Outdated _ -> {
           try (SnapshotPin pin = catalog.pin()) {
@@ -111,7 +111,7 @@ final class GroupCommit {
             seen = pin.snapshot();
           }
         }
-        case CommitVerdict.Declined _, CommitVerdict.EpochFailed _ -> {
+        case CommitVerdict.Declined _ -> {
           return Optional.empty();
         }
       }
@@ -120,9 +120,9 @@ final class GroupCommit {
   }
 
   /** A load that is still said to be in doubt when this returns has been fenced off for good. */
-  private CommitVerdict submit(SmallLoad load, boolean locally) {
+  private CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
     mayBeVisible = true;
-    CommitVerdict verdict = committers.submit(load, locally);
+    CommitVerdict verdict = committers.submit(load, wasInDoubt);
     if (verdict instanceof CommitVerdict.InDoubt) {
       verdict =
           catalog

@@ -67,7 +67,7 @@ final class LoadCommitter {
   }
 
   /** The quorum was lost between replication and commit. */
-  private static final class QuorumLostException extends RuntimeException {
+  static final class QuorumLostException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
@@ -180,17 +180,25 @@ final class LoadCommitter {
   }
 
   /** Gets an epoch's rows synced, without announcing them to the controller. */
-  void replicateEpoch() {
+  void replicateEpoch(Runnable checkpoint) {
     sorters.sealAll();
-    replicate(staged());
+    List<StagedPart> staged = staged();
+    if (!staged.isEmpty()) {
+      writer.replicate(staged, catalog::latest, writes::keptLogs, checkpoint);
+      writer.confirm(staged, writes::keptLogs, checkpoint);
+    }
   }
 
   /**
-   * Commits an epoch that was replicated. Its commit point finds conflicts, in place of queries.
+   * Commits an epoch that was replicated, without waiting for any worker. Its commit point finds
+   * conflicts, in place of queries.
    */
   <T> T commitEpoch(CommitPoint<T> point) {
+    return publish(staged(), point);
+  }
 
-    return publishReplicated(staged(), point);
+  QuorumWriter writer() {
+    return writer;
   }
 
   private LoadRecord validateAndPublish(
@@ -414,7 +422,7 @@ final class LoadCommitter {
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;
-    } catch (QuorumLostException | StaleValidationException e) {
+    } catch (QuorumLostException | StaleValidationException | PutOffException e) {
       mayBeVisible = false;
       throw e;
     } finally {

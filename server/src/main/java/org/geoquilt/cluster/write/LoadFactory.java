@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.lock.CommitterElection;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.rpc.EmptyMessage;
@@ -27,7 +28,9 @@ public final class LoadFactory {
   private final LoadPreparation preparation;
   private final SortSpace room;
   private final RpcCommitters committers;
-  private final CommitterLocator locator;
+
+  /** The name of this gateway, or null while it does not serve. */
+  private volatile String self;
 
   /** Loads that outgrow their share of the heap spill to the scratch directory. */
   public LoadFactory(
@@ -38,26 +41,27 @@ public final class LoadFactory {
     room = new SortSpace(scratch);
     Map<String, Long> openBytes = new ConcurrentHashMap<>();
     EpochCommitter own =
-        new EpochCommitter(catalog, preparation, () -> new EpochTransport(client, openBytes), room);
-    locator = new CommitterLocator(catalog.members());
-    committers = new RpcCommitters(locator, client, new EpochQueue(own));
+        new EpochCommitter(
+            catalog,
+            preparation,
+            () -> new EpochTransport(client, openBytes),
+            room,
+            System::nanoTime);
+    committers = new RpcCommitters(new EpochQueue(own));
   }
 
   /** Lets the gateway of this name share one committer of small loads with the others. */
-  public void serveOn(RpcServer server, String name) {
-    committers.serveOn(server);
+  public void serveOn(RpcServer server, String name, CommitterElection election) {
+    committers.serveOn(server, election);
     server.serve(UNLISTED, _ -> new Unlisted(catalog.loadRecords().unlisted()));
-    locator.setSelf(name);
+    self = name;
   }
 
   /** Lists the cluster's loads. A small one that has just begun is known only to its gateway. */
   public List<LoadRecord> list() {
     Map<String, Unlisted> answers =
         client.callAll(
-            catalog.members().gatewaysBeside(locator.self()),
-            UNLISTED,
-            new EmptyMessage(),
-            LISTING_LIMIT);
+            catalog.members().gatewaysBeside(self), UNLISTED, new EmptyMessage(), LISTING_LIMIT);
     return catalog
         .loadRecords()
         .all(answers.values().stream().flatMap(answer -> answer.labels().stream()).toList());

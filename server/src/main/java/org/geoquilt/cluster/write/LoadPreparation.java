@@ -22,6 +22,11 @@ public interface LoadPreparation {
   /** Called before a commit, so that a stream of small loads cannot starve a move. */
   void yieldToCutover();
 
+  /** Does the same, and tells the listener of each short pause that it makes. */
+  default void yieldToCutover(Runnable onPause) {
+    yieldToCutover();
+  }
+
   /** Called when a commit has often been overtaken. Other loads then yield to it, as to a move. */
   default void claimPriority() {}
 

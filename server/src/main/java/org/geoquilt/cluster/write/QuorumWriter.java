@@ -35,7 +35,7 @@ final class QuorumWriter {
   private static final Duration ROUND = Duration.ofMillis(100);
 
   /** For how long after a request its answer shows that the worker is still there. */
-  private static final Duration FRESH = Duration.ofSeconds(1);
+  static final Duration FRESH = Duration.ofSeconds(1);
 
   private static final Duration LONGEST_COPY = Duration.ofHours(1);
 
@@ -44,6 +44,7 @@ final class QuorumWriter {
   private final WritePatience patience;
   private final ReplicaTally tally;
   private long started;
+  private boolean hasRefused;
 
   QuorumWriter(Catalog catalog, Transport transport) {
     patience = transport.patience();
@@ -70,8 +71,13 @@ final class QuorumWriter {
 
   /** Asks the workers again if {@link #replicate} began so long ago that some may have gone. */
   void confirm(List<StagedPart> staged, Function<Snapshot, List<ChangeLog>> kept) {
+    confirm(staged, kept, () -> {});
+  }
+
+  void confirm(
+      List<StagedPart> staged, Function<Snapshot, List<ChangeLog>> kept, Runnable checkpoint) {
     if (!staged.isEmpty() && transport.nanoTime() - started > FRESH.toNanos()) {
-      await(staged, Proof.EVERY_TILE, false, catalog::latest, kept, () -> {});
+      await(staged, Proof.EVERY_TILE, false, catalog::latest, kept, checkpoint);
     }
   }
 
@@ -131,7 +137,7 @@ final class QuorumWriter {
       Optional<Tile> lost =
           tally.unsavable(staged).or(() -> unproved.flatMap(_ -> tally.unreached(proof, true)));
       if (hopeless.lasted(lost.isPresent()).compareTo(patience.unreachable()) > 0) {
-        throw tally.refusal(lost.orElseThrow(), latest);
+        throw refusal(lost.orElseThrow(), latest);
       }
       dispatch(staged, kept.apply(latest), probed, lost.isPresent());
       Duration waited = saved.lasted(awaited.isEmpty());
@@ -145,13 +151,28 @@ final class QuorumWriter {
       }
       boolean moved = absorbReports(awaited) || awaited.filter(this::isBeingCopied).isPresent();
       if (stalled.lasted(!moved).compareTo(patience.stall()) > 0 && awaited.isPresent()) {
-        throw tally.refusal(awaited.get(), latest);
+        throw refusal(awaited.get(), latest);
       }
       if (sinceRead.lasted(true).compareTo(ROUND) >= 0) {
         latest = target.get();
         sinceRead.lasted(false);
       }
     }
+  }
+
+  private SqlException refusal(Tile tile, Snapshot latest) {
+    hasRefused = true;
+    return tally.refusal(tile, latest);
+  }
+
+  /** Whether it has failed because of the workers, and not of the catalog or its checkpoint. */
+  boolean hasRefused() {
+    return hasRefused;
+  }
+
+  /** Tells a checkpoint what the write is waiting for. */
+  Stall stall() {
+    return tally.layout() == null ? Stall.NONE : tally.stall();
   }
 
   /**

@@ -92,6 +92,13 @@ final class ReplicaState {
     return !probed && failure == null;
   }
 
+  /** Whether it has failed, has yet to answer what it was asked, or lacks rows at these keys. */
+  boolean isLate(KeyRanges keys) {
+    return failure != null
+        || isShipping()
+        || (probed ? !WriteQuorum.covers(current, keys) : probing);
+  }
+
   boolean isShipping(long part) {
     return shipping.contains(part);
   }

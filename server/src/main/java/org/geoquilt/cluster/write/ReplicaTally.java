@@ -3,6 +3,7 @@ package org.geoquilt.cluster.write;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,6 +218,23 @@ final class ReplicaTally {
         .filter(peer -> !peer.equals(worker))
         .distinct()
         .toList();
+  }
+
+  /** Returns where a write would have to wait just now, as far as the workers were asked. */
+  Stall stall() {
+    KeyRanges keys = KeyRanges.NONE;
+    Set<String> awaited = new HashSet<>();
+    for (ReplicaSet set : layout.replicaSets()) {
+      List<String> late =
+          set.replicas().stream()
+              .filter(worker -> isSick(worker) || stateOf(worker).isLate(set.keys()))
+              .toList();
+      if (!WriteQuorum.isMet(set.replicas(), quorum(), worker -> !late.contains(worker))) {
+        keys = late.size() == set.replicas().size() ? KeyRanges.ALL : keys.union(set.keys());
+        awaited.addAll(late);
+      }
+    }
+    return new Stall(keys, Set.copyOf(awaited));
   }
 
   /** Whether two replicas of some tile have yet to answer. */

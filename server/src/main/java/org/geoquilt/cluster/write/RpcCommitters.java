@@ -1,74 +1,93 @@
 package org.geoquilt.cluster.write;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Member;
-import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.rpc.RpcException;
+import java.util.concurrent.TimeoutException;
+import org.geoquilt.cluster.health.GatewayMonitor;
+import org.geoquilt.cluster.lock.CommitterElection;
+import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Sends a gateway's small loads to the cluster's committer. Thread-safe. */
+/**
+ * Sends a gateway's small loads to the cluster's committer. No timer ends the wait for a verdict: a
+ * load leaves a committer only once that is failing and has lost its role. Thread-safe.
+ */
 final class RpcCommitters implements Committers {
-  private static final Logger LOG = LoggerFactory.getLogger(RpcCommitters.class);
-
   private record Answer(CommitVerdict verdict) {}
 
   private static final RpcMethod.Unary<SmallLoad, Answer> COMMIT =
       new RpcMethod.Unary<>("load/Commit", SmallLoad.class, Answer.class);
 
-  /**
-   * How long a paused or cut-off committer holds up a load. One that has died is noticed at once.
-   */
-  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
+  /** This is longer than an epoch waits for a replica that is being copied. */
+  private static final Duration ANSWER_LIMIT = Duration.ofHours(2);
 
   /** Beyond so many bytes of loads without a verdict, this gateway's writers wait their turn. */
   private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
 
-  private final CommitterLocator locator;
-  private final RpcClient client;
   private final EpochQueue own;
   private final Semaphore outstanding = new Semaphore(MAX_OUTSTANDING_BYTES, true);
 
-  RpcCommitters(CommitterLocator locator, RpcClient client, EpochQueue own) {
-    this.locator = locator;
-    this.client = client;
+  /** It is null while this gateway does not serve, and then commits its own loads. */
+  private volatile CommitterElection election;
+
+  /** The last term whose committer has given no answer. */
+  private volatile LockKeeperTerm lastFailed = LockKeeperTerm.NONE;
+
+  RpcCommitters(EpochQueue own) {
     this.own = own;
   }
 
-  void serveOn(RpcServer server) {
-    server.serve(COMMIT, load -> new Answer(own.submit(load)));
+  void serveOn(RpcServer server, CommitterElection joined) {
+    server.serve(COMMIT, load -> new Answer(own.submit(load).join()));
+    joined.monitor().report(own::status);
+    election = joined;
   }
 
   @Override
-  public CommitVerdict submit(SmallLoad load, boolean locally) {
+  public CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
     int bytes = Math.toIntExact(load.bytes());
     outstanding.acquireUninterruptibly(bytes);
     try {
-      Optional<Member> other = locally ? Optional.empty() : locator.otherCommitter();
-      return other.isPresent() ? call(other.get(), load) : own.submit(load);
+      // A broken connection deposes nobody, but the same load does not try that committer again.
+      Optional<LockKeeperTerm> term =
+          Optional.ofNullable(election)
+              .flatMap(CommitterElection::committer)
+              .filter(found -> !(wasInDoubt && found.equals(lastFailed)));
+      if (term.isEmpty()) {
+        return own.submit(load).join();
+      }
+      return election.isOwn(term.get()) ? commitHere(term.get(), load) : call(term.get(), load);
     } finally {
       outstanding.release(bytes);
     }
   }
 
-  private CommitVerdict call(Member gateway, SmallLoad load) {
-    CommitVerdict verdict;
-    try {
-      verdict = client.call(gateway.name(), COMMIT, load, ANSWER_LIMIT).verdict();
-    } catch (RpcException | SqlException failure) {
-      LOG.debug("no verdict from {}", gateway.name(), failure);
-      verdict = new CommitVerdict.InDoubt();
+  /** This gateway's own loads leave it too, if it is deposed while its epochs stand still. */
+  private CommitVerdict commitHere(LockKeeperTerm term, SmallLoad load) {
+    CompletableFuture<CommitVerdict> verdict = own.submit(load);
+    do {
+      try {
+        return Uninterruptibles.getUninterruptibly(verdict, GatewayMonitor.TICK);
+      } catch (TimeoutException | ExecutionException _) {
+        // No verdict completes exceptionally, so it is still to come.
+      }
+    } while (election.isCurrent(term) || own.status().equals(GatewayMonitor.Status.WELL));
+    return new CommitVerdict.InDoubt();
+  }
+
+  private CommitVerdict call(LockKeeperTerm term, SmallLoad load) {
+    Optional<Answer> answer =
+        election
+            .monitor()
+            .call(term.gateway(), COMMIT, load, ANSWER_LIMIT, () -> election.isWorthLeaving(term));
+    if (answer.isEmpty()) {
+      lastFailed = term;
     }
-    if (verdict instanceof CommitVerdict.InDoubt || verdict instanceof CommitVerdict.EpochFailed) {
-      locator.noteFailure(gateway);
-    } else if (verdict instanceof CommitVerdict.Committed) {
-      locator.noteSuccess(gateway);
-    }
-    return verdict;
+    return answer.map(Answer::verdict).orElseGet(CommitVerdict.InDoubt::new);
   }
 }

@@ -53,8 +53,7 @@ final class RpcTransport implements Transport {
       new LinkedHashMap<>();
 
   private final AtomicBoolean sent = new AtomicBoolean();
-  private final Map<String, Long> fetchedBytes = new ConcurrentHashMap<>();
-  private final Set<String> fetching = ConcurrentHashMap.newKeySet();
+  private final FetchProgress fetches = new FetchProgress();
 
   /**
    * The shipments that are putting their rows in order, and have nothing to send yet; and those
@@ -197,10 +196,7 @@ final class RpcTransport implements Transport {
   private ReplicaRequest.Done probe(ReplicaRequest.Probe probe) {
     SegmentProtocol.Logs logs = new SegmentProtocol.Logs(probe.logs());
     var held = client.call(probe.worker(), SegmentProtocol.PROBE, logs, PROBE_LIMIT);
-    Long before = fetchedBytes.put(probe.worker(), held.fetchedBytes());
-    if (before != null && before < held.fetchedBytes()) {
-      fetching.add(probe.worker());
-    }
+    fetches.note(probe.worker(), held);
     return new ReplicaRequest.Done(probe, held.incarnation(), held.keys());
   }
 
@@ -227,7 +223,7 @@ final class RpcTransport implements Transport {
 
   @Override
   public boolean hasFetched(String worker) {
-    return fetching.remove(worker);
+    return fetches.hasFetched(worker);
   }
 
   @Override

@@ -10,8 +10,11 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.CommitFence;
 import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.write.PartSorter;
 
 /**
  * A load as it travels to a committer, with all that is needed to check it there.
@@ -41,6 +44,12 @@ record SmallLoad(
       Optional<CheckedKeys> keys) {
     long addedRows() {
       return added.stream().mapToLong(Batch::size).sum();
+    }
+
+    private boolean touches(KeyRanges keys) {
+      SegmentSchema schema = SegmentSchema.of(table.columns());
+      return added.stream().anyMatch(rows -> PartSorter.mayLieAt(keys, rows, schema, false))
+          || deleted.stream().anyMatch(rows -> PartSorter.mayLieAt(keys, rows, schema, true));
     }
   }
 
@@ -90,6 +99,11 @@ record SmallLoad(
           ? Long.compare(deletions, other.deletions)
           : Long.compare(rows, other.rows);
     }
+  }
+
+  /** Whether a row that it adds or deletes may lie at these keys, whatever ids the rows get. */
+  boolean touches(KeyRanges keys) {
+    return !keys.isEmpty() && edits.stream().anyMatch(edit -> edit.touches(keys));
   }
 
   /** Returns the ids of the rows that these batches of tombstones name. */

@@ -27,14 +27,10 @@ record WritePatience(
           0);
 
   /**
-   * All small loads wait behind an epoch, so it soon leaves its loads to commit by themselves.
-   * Among many workers some are always slow, and their rows arrive although nobody waits for them.
+   * An epoch is as patient, since only the loads that touch a stalled region wait with it. Among
+   * many workers some are always slow, and their rows arrive although nobody waits for them.
    */
   static final WritePatience EPOCH =
       new WritePatience(
-          Duration.ofSeconds(1),
-          Duration.ofMillis(2500),
-          Duration.ofMillis(50),
-          Duration.ofMillis(30),
-          0.1);
+          LOAD.unreachable, LOAD.stall, Duration.ofMillis(50), Duration.ofMillis(30), 0.1);
 }

@@ -99,7 +99,7 @@ final class WriteQuorum {
     return held.equals(keys) || held.contains(keys);
   }
 
-  private static boolean isMet(List<String> replicas, int needed, Predicate<String> isComplete) {
+  static boolean isMet(List<String> replicas, int needed, Predicate<String> isComplete) {
     // A tile that is changing hands lists both sets of replicas, and needs a quorum of each.
     boolean isShared = needed > 1 && replicas.size() > Placement.REPLICAS;
     return replicas.stream().filter(isComplete).count()

@@ -22,6 +22,7 @@ class LockTableTest {
   private static final LockOutcome WAITING = new LockOutcome.Waiting(List.of());
 
   private final Set<Long> dead = new HashSet<>();
+  private final Set<Long> lost = new HashSet<>();
   private LockTable table = new LockTable();
 
   @BeforeEach
@@ -38,7 +39,21 @@ class LockTableTest {
   }
 
   private LockOutcome send(LockRequest request) {
-    return table.acquire(request, () -> !dead.contains(request.transaction())).getNow(WAITING);
+    return table.acquire(request, gatewayOf(request.transaction())).getNow(WAITING);
+  }
+
+  private HolderGateway gatewayOf(long transaction) {
+    return new HolderGateway() {
+      @Override
+      public boolean isListedAsUp() {
+        return !dead.contains(transaction);
+      }
+
+      @Override
+      public boolean isLost() {
+        return lost.contains(transaction);
+      }
+    };
   }
 
   private void end(long transaction, long version) {
@@ -212,6 +227,21 @@ class LockTableTest {
   }
 
   @Test
+  void testLostGatewayLosesOnlyTheLocksThatSomebodyWaitsFor() {
+    acquire(ANN, 0, 7);
+    acquire(EVE, 0, 8);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
+    table.evictLostBlockersOf(BOB);
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
+
+    lost.addAll(List.of(ANN, EVE));
+    table.evictLostBlockersOf(BOB);
+
+    assertThat(acquire(BOB, 0, 7)).isEqualTo(UNCERTAIN);
+    assertThat(table.renew(EVE)).isEqualTo(1);
+  }
+
+  @Test
   void testWholeTableConflictsWithItsRowsButNotWithItsKeys() {
     acquire(ANN, 0, 7);
     assertThat(acquire(BOB, 0, LockClaim.ofAllRows(TABLE))).isEqualTo(WAITING);
@@ -232,7 +262,7 @@ class LockTableTest {
     table.release(LockRelease.ofClaims(ANN, 1, 2));
     table.declare(
         new HeldLocks(ANN, Map.of(0, LockClaim.ofRows(TABLE, 7), 1, LockClaim.ofRows(TABLE, 8))),
-        () -> true);
+        gatewayOf(ANN));
     table.open(VERSION + 1);
     assertThat(acquire(BOB, 0, 7)).isEqualTo(WAITING);
     assertThat(acquire(EVE, 0, 8)).isEqualTo(UNCERTAIN);
@@ -247,8 +277,8 @@ class LockTableTest {
     assertThat(send(new LockRequest(ANN, 0, 1, List.of(alone), VERSION))).isEqualTo(WAITING);
     LockRequest insertion = new LockRequest(BOB, 0, 1, List.of(shared), VERSION);
     assertThat(send(insertion)).isEqualTo(WAITING);
-    table.declare(new HeldLocks(ANN, Map.of(0, alone)), () -> true);
-    table.declare(new HeldLocks(BOB, Map.of(0, shared)), () -> true);
+    table.declare(new HeldLocks(ANN, Map.of(0, alone)), gatewayOf(ANN));
+    table.declare(new HeldLocks(BOB, Map.of(0, shared)), gatewayOf(BOB));
     assertThat(send(insertion)).isEqualTo(WAITING);
     end(EVE, 0);
     end(ANN, 0);

@@ -95,6 +95,11 @@ final class Client implements LoadPreparation {
     retry(labelOf(values), snapshot -> attempt(snapshot, values, deletesSome ? 4 : 0));
   }
 
+  /** Only adds these values. Says whether that was acknowledged. */
+  boolean add(Set<Long> values) {
+    return retry(labelOf(values), snapshot -> attempt(snapshot, values, 0));
+  }
+
   /** From now on, it sends each row to the workers as a part of its own. */
   void readOwnWrites() {
     readsOwnWrites = true;
@@ -222,7 +227,7 @@ final class Client implements LoadPreparation {
     return Batch.ofRows(TYPES, rows.toList());
   }
 
-  private static long keyOf(long value, long rowId) {
+  static long keyOf(long value, long rowId) {
     return Presence.of((Point) placed(rowId, value)[1], rowId).homeKey();
   }
 

@@ -16,6 +16,7 @@ final class Link implements MetadataStore {
   private final MemoryEnsemble.Client client;
   private long cutUntil;
   private boolean shared;
+  private Runnable beforeApply = () -> {};
 
   Link(World world, MemoryEnsemble.Client client) {
     this.world = world;
@@ -36,7 +37,8 @@ final class Link implements MetadataStore {
   }
 
   /** Lets several actors use it at once. They read members under a lock, and so without a pause. */
-  Link shared() {
+  Link shared(Runnable pause) {
+    beforeApply = pause;
     shared = true;
     return this;
   }
@@ -85,6 +87,7 @@ final class Link implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> steps) {
+    beforeApply.run();
     travel(world.latency());
     Outcome outcome = client.apply(steps);
     world.referee().observe();

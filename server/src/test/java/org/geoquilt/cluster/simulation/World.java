@@ -100,8 +100,9 @@ public final class World implements Replicas {
     return new Catalog(connect());
   }
 
-  public Catalog newSharedCatalog() {
-    return new Catalog(connect().shared());
+  /** The pause comes before each transaction leaves, and so after all that it was decided on. */
+  public Catalog newSharedCatalog(Runnable pause) {
+    return new Catalog(connect().shared(pause));
   }
 
   /** Whether a message comes to grief. */

@@ -15,36 +15,55 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
- * Two real {@link EpochCommitter}s behind a simulated network. Most loads go to the first. Loads
- * and verdicts are lost or late, and a committer is paused, or restarts and forgets its queue.
+ * Three real {@link EpochCommitter}s behind a simulated network, of which one has the role. Loads
+ * and verdicts are lost or late, and a committer may restart and forget its queue. Beyond that:
+ *
+ * <ul>
+ *   <li>A committer is <em>late</em>: it is paused between its decision and its transaction.
+ *   <li>It is <em>deposed</em> by a sender's verdict, which is often wrong. It is not told, and
+ *       goes on with the loads that it has.
+ *   <li>It is <em>doubled</em>: some senders have not heard of the latest term.
+ * </ul>
  */
 public final class SimulatedCommitters {
   private static final long POLL = 10;
+  private static final int GATEWAYS = 3;
+  private static final long LONGEST_PAUSE = 2500;
 
   private final World world;
   private final Timeline time;
   private final Consumer<String> count;
   private final List<Gateway> gateways = new ArrayList<>();
+  private int role;
 
   /** Each kind of verdict, and each epoch of several loads, is reported to {@code count}. */
   public SimulatedCommitters(World world, Consumer<String> count) {
     this.world = world;
     this.count = count;
     time = world.time();
-    gateways.add(new Gateway());
-    gateways.add(new Gateway());
+    while (gateways.size() < GATEWAYS) {
+      gateways.add(new Gateway());
+    }
   }
 
-  CommitVerdict submit(SmallLoad load, boolean locally) {
-    Gateway gateway = gateways.get(locally || world.random().nextInt(8) == 0 ? 1 : 0);
-    EpochCommitter.Submission submission = new EpochCommitter.Submission(load);
-    if (!world.loses()) {
+  CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
+    boolean isAstray = world.random().nextInt(wasInDoubt ? 2 : 8) == 0;
+    int chosen = isAstray ? world.random().nextInt(GATEWAYS) : role;
+    Gateway gateway = gateways.get(chosen);
+    Submission submission = new Submission(load);
+    boolean isLost = world.loses();
+    if (!isLost) {
       time.after(world.latency(), () -> gateway.receive(submission));
     }
-    boolean impatient = world.isStormy() && world.random().nextInt(4) == 0;
-    long deadline = time.now() + (impatient ? world.random().nextLong(600) : 3000);
-    while (!submission.verdict.isDone() && time.now() < deadline) {
+    boolean impatient = isLost || (world.isStormy() && world.random().nextInt(4) == 0);
+    long deadline = impatient ? time.now() + world.random().nextLong(600) : Long.MAX_VALUE;
+    int start = gateway.starts;
+    while (!submission.verdict.isDone() && time.now() < deadline && gateway.starts == start) {
       time.sleep(POLL);
+    }
+    if (!submission.verdict.isDone() && chosen == role) {
+      role = (role + 1) % GATEWAYS;
+      count.accept("committers deposed");
     }
     CommitVerdict verdict =
         submission.verdict.isDone() && !world.loses()
@@ -59,14 +78,14 @@ public final class SimulatedCommitters {
     gateways.forEach(gateway -> gateway.catalog.maintain());
   }
 
-  private record Replicated(EpochCommitter.Round round, List<EpochCommitter.Submission> loads) {}
+  private record Replicated(EpochRound round, List<Submission> loads) {}
 
   private final class Gateway implements LoadPreparation {
-    private final Catalog catalog = world.newSharedCatalog();
-    private final List<EpochCommitter.Submission> waiting = new ArrayList<>();
+    private final Catalog catalog = world.newSharedCatalog(this::pauseNowAndThen);
+    private final List<Submission> waiting = new ArrayList<>();
     private EpochCommitter committer = start();
     private final Deque<Replicated> replicated = new ArrayDeque<>();
-    private int inFlight;
+    private int starts;
     private boolean running;
 
     private EpochCommitter start() {
@@ -74,10 +93,18 @@ public final class SimulatedCommitters {
           catalog,
           this,
           () -> new SimulatedTransport(world, WritePatience.EPOCH),
-          SimulatedTransport.ROOM);
+          SimulatedTransport.ROOM,
+          time::nanos);
     }
 
-    void receive(EpochCommitter.Submission submission) {
+    private void pauseNowAndThen() {
+      if (world.isStormy() && world.random().nextInt(8) == 0) {
+        count.accept("committers paused");
+        time.sleep(world.random().nextLong(LONGEST_PAUSE));
+      }
+    }
+
+    void receive(Submission submission) {
       waiting.add(submission);
       if (!running) {
         running = true;
@@ -86,10 +113,13 @@ public final class SimulatedCommitters {
     }
 
     private void commitAll() {
-      while (!waiting.isEmpty() || inFlight > 0) {
+      while (!waiting.isEmpty() || !committer.isIdle()) {
         if (!replicated.isEmpty()) {
           finish(replicated.remove());
-        } else if (!waiting.isEmpty() && inFlight < EpochPacing.MAX_IN_FLIGHT) {
+        } else if (committer.areHeldDue()) {
+          count.accept("epochs of held loads");
+          replicate(committer.beginHeld(), List.of());
+        } else if (!waiting.isEmpty() && committer.movingEpochs() < EpochPacing.MAX_IN_FLIGHT) {
           time.sleep(world.random().nextLong(200));
           begin();
         } else {
@@ -100,14 +130,18 @@ public final class SimulatedCommitters {
     }
 
     private void begin() {
-      List<EpochCommitter.Submission> loads = List.copyOf(waiting);
+      List<Submission> loads = List.copyOf(waiting);
       waiting.clear();
-      if (inFlight == 0 && world.loses()) {
+      if (committer.isIdle() && world.loses()) {
+        starts++;
         committer = start();
         return;
       }
-      EpochCommitter.Round round = committer.begin(loads);
-      if (++inFlight > 1) {
+      replicate(committer.begin(loads), loads);
+    }
+
+    private void replicate(EpochRound round, List<Submission> loads) {
+      if (committer.movingEpochs() > 1) {
         count.accept("overlapping epochs");
       }
       time.spawn(
@@ -119,7 +153,9 @@ public final class SimulatedCommitters {
 
     private void finish(Replicated epoch) {
       waiting.addAll(0, committer.finish(epoch.round()));
-      inFlight--;
+      if (gateways.indexOf(this) != role && !epoch.round().admitted().isEmpty()) {
+        count.accept("epochs of deposed committers");
+      }
       if (epoch.loads().stream()
               .filter(each -> each.verdict.getNow(null) instanceof CommitVerdict.Committed)
               .count()

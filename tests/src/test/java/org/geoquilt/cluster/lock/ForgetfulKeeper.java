@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.Node;
@@ -23,6 +24,7 @@ public final class ForgetfulKeeper implements AutoCloseable {
 
   private ForgetfulKeeper(Node host) {
     host.server().serve(LockProtocol.CALL, this::answer);
+    new GatewayMonitor(host.client()).serveOn(host.server());
   }
 
   /** It stays the keeper until it is closed, or the first coordinator stops. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.node.TestCluster;
@@ -35,10 +36,12 @@ class MissedCommitTest {
                         ? new LockOutcome.Changed(new long[0], new long[0], new long[0])
                         : new LockOutcome.Unchanged());
               });
+      new GatewayMonitor(cluster.node("worker-1").client())
+          .serveOn(cluster.node("worker-1").server());
       Catalog catalog = cluster.catalog();
       catalog
           .lockKeeper()
-          .tryReplace(LockKeeperTerm.NONE, new LockKeeperTerm(catalog.newId(), "worker-1"));
+          .tryReplace(catalog.lockKeeper().read(), new LockKeeperTerm(catalog.newId(), "worker-1"));
       ann.run("UPDATE t SET n = n + 100");
       assertThat(ann.run("TABLE t ORDER BY id")).containsExactly("1|100", "2|101");
     }

@@ -1,0 +1,3 @@
+# One committer, one verdict, and no stampede
+
+(draft)

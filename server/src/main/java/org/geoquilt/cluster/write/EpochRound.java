@@ -1,0 +1,273 @@
+package org.geoquilt.cluster.write;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.Catalog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The work of an {@link EpochCommitter} for one epoch: it admits loads, replicates and commits
+ * them, and gives them their verdicts. No step fails. A load that is left without a verdict has not
+ * committed, and is put off until a later epoch. One thread at a time takes its steps.
+ */
+final class EpochRound {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochRound.class);
+
+  /** After this long without a quorum, the loads that need not wait go on without the others. */
+  private static final Duration STALL = Duration.ofMillis(400);
+
+  /** Workers that are all slow stall now here and now there, so a load gives way only so often. */
+  private static final int MAX_ROUNDS_TO_LEAVE = 2;
+
+  /** What all the rounds of a committer have in common. The clock counts nanoseconds. */
+  record Shared(
+      Catalog catalog,
+      LoadPreparation preparation,
+      Supplier<Transport> transports,
+      SortSpace room,
+      LongSupplier clock,
+      EpochValidator validator,
+      EpochStatistics statistics) {}
+
+  private final Shared shared;
+  private final Catalog catalog;
+  private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
+  private KeyRanges avoided = KeyRanges.NONE;
+  private List<SmallLoad> admitted = List.of();
+  private long checkedVersion;
+  private int attempts;
+  private long token;
+  private Snapshot base;
+  private Epoch epoch;
+  private boolean failed;
+  private boolean hasStalled;
+  private volatile Stall stall;
+  private volatile long lastStep;
+
+  /** The stall is the one that it expects to wait out. */
+  EpochRound(Shared shared, List<Submission> waiting, Stall stall) {
+    this.shared = shared;
+    catalog = shared.catalog();
+    this.stall = stall;
+    hasStalled = stall.exists();
+    waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
+    lastStep = now();
+  }
+
+  private long now() {
+    return shared.clock().getAsLong();
+  }
+
+  private void attempt(Runnable step) {
+    try {
+      if (!failed) {
+        step.run();
+      }
+    } catch (RuntimeException | VirtualMachineError failure) {
+      fail(failure);
+    }
+    lastStep = now();
+  }
+
+  /** Gives up the loads that touch these keys, and returns them. It comes before all else. */
+  List<Submission> avoid(KeyRanges keys) {
+    List<Submission> touching = new ArrayList<>();
+    avoided = keys;
+    attempt(
+        () -> touching.addAll(undecided().stream().filter(each -> each.touches(keys)).toList()));
+    touching.forEach(each -> byTicket.remove(each.load.ticket().id()));
+    return touching;
+  }
+
+  /** Admits the loads that can commit together, and after those of the other epochs in flight. */
+  void begin(List<SmallLoad> inFlight) {
+    List<SmallLoad> loads = byTicket.values().stream().map(each -> each.load).toList();
+    if (!loads.isEmpty()) {
+      attempt(
+          () -> {
+            base = readHead(loads);
+            admitted = admit(loads, inFlight, base);
+          });
+    }
+  }
+
+  /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
+  private Snapshot readHead(List<SmallLoad> loads) {
+    Snapshot head = catalog.latest();
+    token = catalog.fence().lastToken();
+    if (loads.stream()
+        .map(SmallLoad::ticket)
+        .allMatch(ticket -> ticket.token() == token && ticket.after() <= head.version())) {
+      return head;
+    }
+    catalog.mark();
+    token = catalog.fence().readToken();
+    return catalog.latest();
+  }
+
+  private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head) {
+    EpochValidator.Decision decision = shared.validator().decide(loads, inFlight, head, token);
+    decision
+        .rejected()
+        .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
+    checkedVersion = head.version();
+    return decision.admitted();
+  }
+
+  /** Returns when a quorum has synced the rows, or the epoch has been given up. */
+  void replicate() {
+    if (!admitted.isEmpty()) {
+      attempt(
+          () -> {
+            Transport transport = shared.transports().get();
+            epoch =
+                new Epoch(
+                    catalog,
+                    base,
+                    admitted,
+                    avoided,
+                    shared.preparation(),
+                    transport,
+                    shared.room());
+            long stalledAt = now() + STALL.toNanos();
+            epoch.replicate(shared.statistics(), () -> watchForStall(stalledAt));
+            stall = Stall.NONE;
+          });
+    }
+  }
+
+  private void watchForStall(long stalledAt) {
+    lastStep = now();
+    if (lastStep - stalledAt >= 0) {
+      stall = epoch.stall();
+      hasStalled |= stall.exists();
+      if (stall.exists()
+          && submissions()
+              .anyMatch(each -> each.rounds < MAX_ROUNDS_TO_LEAVE && !each.touches(stall.keys()))) {
+        throw new PutOffException("some loads need not wait for " + stall.workers());
+      }
+    }
+  }
+
+  /** Returns whether the admitted loads have committed. */
+  boolean commit(Runnable yieldToCutover) {
+    if (admitted.isEmpty()) {
+      return false;
+    }
+    attempt(
+        () -> {
+          if (now() - lastStep > QuorumWriter.FRESH.toNanos()) {
+            throw new PutOffException("the workers' answers are too old");
+          }
+          yieldToCutover.run();
+          long version = epoch.commit(this::requireStillFit);
+          submissions()
+              .forEach(
+                  each ->
+                      each.verdict.complete(
+                          new CommitVerdict.Committed(version, epoch.firstRowIdsOf(each.load))));
+          epoch.reportTo(shared.validator());
+          epoch.close();
+        });
+    return !failed;
+  }
+
+  /** This runs within the compare-and-set, and so decides. The first check only saves work. */
+  private void requireStillFit(Snapshot head) {
+    long checkedToken = token;
+    boolean unchanged = attempts++ == 0 && head.version() == checkedVersion;
+    token = catalog.fence().readToken();
+    if ((!unchanged || token != checkedToken)
+        && admit(admitted, List.of(), head).size() < admitted.size()) {
+      throw new PutOffException("another commit or a revoked token has made a load unfit");
+    }
+  }
+
+  private void fail(Throwable failure) {
+    failed = true;
+    boolean isPutOff =
+        failure instanceof PutOffException || failure instanceof LoadCommitter.QuorumLostException;
+    if (isPutOff) {
+      LOG.debug("an epoch of {} loads was put off", admitted.size(), failure);
+    } else {
+      LOG.warn(
+          "an epoch of {} loads failed: {}",
+          byTicket.size(),
+          failure.getMessage(),
+          failure instanceof SqlException ? null : failure);
+    }
+    if (epoch != null && epoch.mayBeVisible()) {
+      submissions().forEach(each -> each.verdict.complete(new CommitVerdict.InDoubt()));
+    }
+    if (failure instanceof SqlException error && epoch != null && epoch.wasRefused()) {
+      refuseStalled(error);
+    } else if (failure instanceof SqlException error && error.state() == SqlState.UNAVAILABLE) {
+      undecided().forEach(each -> missCatalog(each, error));
+    } else if (!isPutOff) {
+      // Any one load may be the cause, so each is left to find its own error.
+      undecided().forEach(each -> each.verdict.complete(new CommitVerdict.Declined()));
+    }
+    if (epoch != null) {
+      epoch.close();
+    }
+  }
+
+  private void refuseStalled(SqlException refusal) {
+    submissions()
+        .filter(each -> admitted.size() == 1 || !stall.exists() || each.touches(stall.keys()))
+        .forEach(each -> each.verdict.complete(CommitVerdict.Refused.of(refusal)));
+  }
+
+  /** The committer may have lost only its session, so a load is refused only the second time. */
+  private static void missCatalog(Submission submission, SqlException error) {
+    if (submission.hasMissedCatalog) {
+      submission.verdict.complete(CommitVerdict.Refused.of(error));
+    }
+    submission.hasMissedCatalog = true;
+  }
+
+  private Stream<Submission> submissions() {
+    return admitted.stream().map(load -> byTicket.get(load.ticket().id()));
+  }
+
+  List<SmallLoad> admitted() {
+    return admitted;
+  }
+
+  /** Gives up the loads that have no verdict yet, whether they were admitted or not. */
+  List<Submission> takeUndecided() {
+    List<Submission> undecided = undecided();
+    byTicket.clear();
+    return undecided;
+  }
+
+  private List<Submission> undecided() {
+    return byTicket.values().stream().filter(each -> !each.verdict.isDone()).toList();
+  }
+
+  /** Returns what it is waiting out, or was when it was given up. Any thread may ask. */
+  Stall stall() {
+    return stall;
+  }
+
+  /** Whether it has met a stall, or was begun for the loads that touch one. */
+  boolean hasStalled() {
+    return hasStalled;
+  }
+
+  /** Returns when it was last known to be at work. Any thread may ask. */
+  long lastStep() {
+    return lastStep;
+  }
+}
