@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
@@ -69,7 +71,7 @@ public final class Catalog implements AutoCloseable {
     migration = new CatalogMigration(entries);
     committer =
         new CatalogCommitter(
-            entries, versions, loads, space, new DefinitionQuota(), users, members);
+            entries, versions, leases, loads, space, new DefinitionQuota(), users, members);
   }
 
   /** The members that still run an earlier release, and keep its catalog from being migrated. */
@@ -321,15 +323,31 @@ public final class Catalog implements AutoCloseable {
     return committer.commit(load, request, decide);
   }
 
+  /** Reads what an epoch of loads with these labels is checked against. */
+  public EpochState epochState(List<String> labels) {
+    return new EpochState(entries, versions, loads, labels);
+  }
+
+  /** Whether this node has seen no later version. It asks nothing. */
+  public boolean isNewestSeen(Snapshot snapshot) {
+    return snapshot.version() == versions.highestSeen();
+  }
+
   /**
-   * Commits several loads as one version, which it returns, and ends the lease. They change no
-   * definition. The caller checks their labels in {@code decide}.
+   * Commits several loads as one version, and ends the lease. They change no definition. The caller
+   * checks their labels and their token in {@code decide}.
    *
    * @param requests by the loads' tickets; see {@link CommitFence}
+   * @param states gives the state for each attempt. One that is out of date costs an attempt
+   * @param wantsNextLease whether the same transaction should open a lease for the next epoch
    */
-  public long commitEpoch(
-      Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
-    return committer.commitEpoch(lease, requests, decide);
+  public EpochCommit commitEpoch(
+      Lease lease,
+      Map<Long, LoadRequest> requests,
+      Supplier<EpochState> states,
+      Predicate<EpochState> wantsNextLease,
+      Function<EpochState, CatalogChange> decide) {
+    return committer.commitEpoch(lease, requests, states, wantsNextLease, decide);
   }
 
   /** The committed load with this label, as of this node's last pin or write. */

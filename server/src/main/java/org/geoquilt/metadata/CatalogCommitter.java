@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
 record CatalogCommitter(
     CatalogEntries entries,
     VersionReader versions,
+    Leases leases,
     LoadRecords loads,
     CatalogSpace space,
     DefinitionQuota definitions,
@@ -86,29 +89,44 @@ record CatalogCommitter(
         });
   }
 
-  long commitEpoch(
-      Lease lease, Map<Long, LoadRequest> requests, Function<Snapshot, CatalogChange> decide) {
+  EpochCommit commitEpoch(
+      Lease lease,
+      Map<Long, LoadRequest> requests,
+      Supplier<EpochState> states,
+      Predicate<EpochState> wantsNextLease,
+      Function<EpochState, CatalogChange> decide) {
     long deadline = CatalogSpace.deadline();
+    AtomicInteger attempts = new AtomicInteger();
     return retry(
-            () -> {
-              CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-              Snapshot base = versions.load(head.value()).snapshot();
-              return space
-                  .admit(base, decide.apply(base), deadline)
-                  .flatMap(
-                      change -> {
-                        CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
-                        List<StoreOperation> alongside =
-                            new ArrayList<>(loads.storeEpoch(commit.version(), requests));
-                        alongside.addAll(
-                            AuditLog.store(
-                                requests.values().stream()
-                                    .flatMap(each -> each.audit().stream())
-                                    .toList()));
-                        return sendAndEnd(commit, lease, change, alongside);
-                      });
-            })
-        .version();
+        () -> {
+          EpochState state = states.get();
+          CatalogChange decided = decide.apply(state);
+          // Others who keep taking ids must not starve the commit, so only one attempt takes any.
+          Optional<Leases.Draft> next =
+              attempts.getAndIncrement() == 0 && wantsNextLease.test(state)
+                  ? Optional.of(leases.draftWrite(state.counter(), lease.idCount()))
+                  : Optional.empty();
+          return (state.isCrowded() ? space.admit(state.snapshot(), decided, deadline) : Optional.of(decided))
+              .flatMap(change -> tryCommitEpoch(state, lease, requests, change, next));
+        });
+  }
+
+  private Optional<EpochCommit> tryCommitEpoch(
+      EpochState state, Lease lease, Map<Long, LoadRequest> requests, CatalogChange change, Optional<Leases.Draft> next) {
+    CommitAttempt commit = new CommitAttempt(entries, versions, state.head(), change);
+    List<StoreOperation> alongside = new ArrayList<>(loads.storeEpoch(commit.version(), requests));
+    alongside.addAll(
+        AuditLog.store(requests.values().stream().flatMap(each -> each.audit().stream()).toList()));
+    next.ifPresent(draft -> alongside.addAll(draft.steps()));
+    Optional<Lease> nextLease = next.map(Leases.Draft::lease);
+    try {
+      return sendAndEnd(commit, lease, change, alongside)
+          .map(committed -> new EpochCommit(committed.version(), nextLease));
+    } catch (RuntimeException | VirtualMachineError failure) {
+      // The transaction may have opened it all the same.
+      nextLease.ifPresent(Lease::close);
+      throw failure;
+    }
   }
 
   private Optional<LoadRecord> tryCommit(

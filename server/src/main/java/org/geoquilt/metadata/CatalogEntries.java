@@ -101,7 +101,11 @@ record CatalogEntries(MetadataStore store) {
   <T> Optional<Read<T>> read(String path, Parser<T> type) {
     return store
         .read(path)
-        .map(entry -> new Read<>(EntryFormat.decode(path, entry.data(), type), entry.revision()));
+        .map(entry -> decode(path, entry, type));
+  }
+
+  static <T> Read<T> decode(String path, MetadataStore.Entry entry, Parser<T> type) {
+    return new Read<>(EntryFormat.decode(path, entry.data(), type), entry.revision());
   }
 
   /** The number in an entry that is a scalar. */

@@ -22,7 +22,7 @@ public final class CatalogSpace {
   /**
    * Over half of the limit. Loads leave the statistics as they are, which are most of their bytes.
    */
-  private static final String CROWDED = CatalogEntries.escapedPath(CatalogEntries.NOTES, "crowded");
+  static final String CROWDED = CatalogEntries.escapedPath(CatalogEntries.NOTES, "crowded");
 
   /** Over the limit. Commits that add anything wait, and then fail. */
   private static final String FULL = CatalogEntries.escapedPath(CatalogEntries.NOTES, "full");

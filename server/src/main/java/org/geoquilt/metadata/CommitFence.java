@@ -18,7 +18,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * it was paused, and the records of the versions so far tell whether one has.
  */
 public final class CommitFence {
-  private static final String PATH =
+  static final String PATH =
       CatalogEntries.escapedPath(CatalogEntries.NOTES, "commit-fence");
 
   /**
@@ -51,13 +51,8 @@ public final class CommitFence {
     lastToken = token;
   }
 
-  /** The token as this node last read or learned it. */
-  public long lastToken() {
-    return lastToken;
-  }
-
   /** Reads the token. It is 0 until a sender has first been in doubt. */
-  public long readToken() {
+  long readToken() {
     long token = entries.number(PATH).orElse(0L);
     lastToken = token;
     return token;

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.function.Function;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +21,8 @@ public final class LabelLookup {
       CatalogEntries entries,
       LabelArchive archive,
       ProducerRecords producers,
-      List<String> labels) {
+      List<String> labels,
+      Function<List<String>, List<Optional<MetadataStore.Entry>>> reader) {
     this.entries = entries;
     this.archive = archive;
     this.producers = producers;
@@ -34,7 +36,7 @@ public final class LabelLookup {
       // It is read last, so that a label that is being archived is found in one place or the other.
       paths.add(LabelArchive.SIZE);
     }
-    Streams.forEachPair(paths.stream(), entries.store().readAll(paths).stream(), stored::put);
+    Streams.forEachPair(paths.stream(), reader.apply(paths).stream(), stored::put);
   }
 
   /**

@@ -96,6 +96,16 @@ public final class Lease implements AutoCloseable {
     return storedForUse().id();
   }
 
+  /** Returns the id after those that were taken with it. */
+  long endOfIds() {
+    return stored().id() + stored().ids();
+  }
+
+  /** Returns how many ids were taken with it. */
+  int idCount() {
+    return stored().ids();
+  }
+
   /** Returns an id for a part. Those that were taken with the lease cost no further write. */
   public long newPartId() {
     Stored own = storedForUse();

@@ -105,7 +105,7 @@ final class Leases {
     return CatalogEntries.retry(
         () ->
             tryOpen(
-                label, load, ids, id -> List.of(CatalogEntries.path(CatalogEntries.WRITES, id))));
+                label, load, ids, Leases::pathsOfWrite));
   }
 
   Optional<Lease> tryLead(String name) {
@@ -128,7 +128,28 @@ final class Leases {
   /** Takes some ids and creates the lease's entries in the same transaction. */
   private Optional<Lease> tryOpen(
       String name, boolean load, int ids, LongFunction<List<String>> paths) {
-    CatalogEntries.Read<CatalogProto.Scalar> counter = counter();
+    Draft draft = draft(counter(), name, load, ids, paths);
+    MetadataStore.Outcome outcome = entries.store().apply(draft.steps());
+    if (outcome == MetadataStore.Outcome.UNKNOWN) {
+      release(draft.lease());
+    }
+    return Optional.of(draft.lease()).filter(_ -> outcome == MetadataStore.Outcome.APPLIED);
+  }
+
+  /** A lease that exists once a transaction has applied these steps. */
+  record Draft(Lease lease, List<StoreOperation> steps) {}
+
+  /** Drafts a write that is no load. Its steps are refused if the counter has moved. */
+  Draft draftWrite(CatalogEntries.Read<CatalogProto.Scalar> counter, int ids) {
+    return draft(counter, null, false, ids, Leases::pathsOfWrite);
+  }
+
+  private static List<String> pathsOfWrite(long id) {
+    return List.of(CatalogEntries.path(CatalogEntries.WRITES, id));
+  }
+
+  private Draft draft(
+      CatalogEntries.Read<CatalogProto.Scalar> counter, String name, boolean load, int ids, LongFunction<List<String>> paths) {
     long id = counter.value().getValue();
     CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
     Optional.ofNullable(name).ifPresent(draft::setName);
@@ -143,11 +164,7 @@ final class Leases {
                     new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
     // Last, since a server reads its own copy between these steps.
     operations.add(advance(counter, ids));
-    MetadataStore.Outcome outcome = entries.store().apply(operations);
-    if (outcome == MetadataStore.Outcome.UNKNOWN) {
-      release(lease);
-    }
-    return outcome == MetadataStore.Outcome.APPLIED ? Optional.of(lease) : Optional.empty();
+    return new Draft(lease, operations);
   }
 
   boolean exists(Lease lease) {

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.function.Function;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
@@ -105,7 +107,12 @@ public final class LoadRecords {
   }
 
   public LabelLookup lookUp(List<String> labels) {
-    return new LabelLookup(entries, archive, producers, labels);
+    return lookUp(labels, entries.store()::readAll);
+  }
+
+  /** Does the same through a reader that is called once, and may read more in that round trip. */
+  LabelLookup lookUp(List<String> labels, Function<List<String>, List<Optional<MetadataStore.Entry>>> reader) {
+    return new LabelLookup(entries, archive, producers, labels, reader);
   }
 
   /** Returns the loads of these versions, as far as their records are still kept. */

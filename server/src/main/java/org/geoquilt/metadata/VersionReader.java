@@ -55,7 +55,11 @@ final class VersionReader {
   /** The head, unless it is older than a version that this process has seen. */
   CatalogEntries.Read<CatalogProto.Root> head() {
     long seen = highestSeen();
-    CatalogEntries.Read<CatalogProto.Root> head = readHead();
+    return notBefore(seen, readHead());
+  }
+
+  /** Returns the head, unless it is older than a version that was seen before it was read. */
+  static CatalogEntries.Read<CatalogProto.Root> notBefore(long seen, CatalogEntries.Read<CatalogProto.Root> head) {
     if (head.value().getVersion() < seen) {
       throw new SqlException(
           SqlState.UNAVAILABLE,
@@ -69,7 +73,11 @@ final class VersionReader {
   CatalogEntries.Read<CatalogProto.Root> readHead() {
     return entries
         .read(CatalogEntries.HEAD, CatalogProto.Root.parser())
-        .orElseThrow(() -> new SqlException(SqlState.UNAVAILABLE, "there is no catalog yet"));
+        .orElseThrow(VersionReader::noCatalog);
+  }
+
+  static SqlException noCatalog() {
+    return new SqlException(SqlState.UNAVAILABLE, "there is no catalog yet");
   }
 
   Optional<CatalogProto.Root> root(long version) {

@@ -159,7 +159,7 @@ class LoadRecordsTest {
               LoadRequest.of("b" + epoch),
               -3 * epoch - 3,
               LoadRequest.UNLABELLED);
-      writer.commitEpoch(writer.openWrite(), loads, CatalogChange::new);
+      commitEpoch(loads);
       records.keepLast(4);
     }
     assertThat(ensemble.connect().list(CatalogEntries.LOADS)).hasSize(2);
@@ -170,11 +170,14 @@ class LoadRecordsTest {
     assertThat(writer.load("a9")).isEmpty();
   }
 
+  private void commitEpoch(Map<Long, LoadRequest> loads) {
+    writer.commitEpoch(writer.openWrite(), loads, () -> writer.epochState(List.of()), _ -> false, state -> new CatalogChange(state.snapshot()));
+  }
+
   @Test
   void testOutcomeIsUnknownOnceItsRecordIsTrimmed() {
     CommitFence.Ticket ticket = writer.fence().newTicket();
-    writer.commitEpoch(
-        writer.openWrite(), Map.of(ticket.id(), LoadRequest.UNLABELLED), CatalogChange::new);
+    commitEpoch(Map.of(ticket.id(), LoadRequest.UNLABELLED));
     load(null);
     assertThat(writer.fence().resolve(ticket)).isPresent();
     records.keepLast(1);

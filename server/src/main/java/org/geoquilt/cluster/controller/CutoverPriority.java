@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import org.geoquilt.metadata.EpochState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +19,7 @@ import org.geoquilt.metadata.Lease;
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */
-  private static final String NOTE = "claimed-right-of-way";
+  private static final String NOTE = EpochState.PRIORITY_NOTE;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
 

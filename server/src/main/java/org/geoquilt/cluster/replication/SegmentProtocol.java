@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.replication;
 
+import java.util.Iterator;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.geoquilt.rpc.HasAttachments;
+import org.geoquilt.data.codec.RecordCodec;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -33,8 +38,42 @@ public final class SegmentProtocol {
   /** The bytes are all that the worker has copied from its peers since it started. */
   public record Held(long incarnation, KeyRanges keys, long fetchedBytes) {}
 
-  /** A worker's share of an epoch, as whole segment files, and the probe that goes with it. */
-  public record Append(List<Chunk> files, Logs probe) {}
+  /**
+   * A worker's share of an epoch, as whole segment files, and the probe that goes with it. The logs
+   * are attachments, so a connection carries that of a table again only once it has changed.
+   *
+   * @param logs each encoded, by its storage
+   */
+  public record Append(List<Chunk> files, Map<Long, byte[]> logs) implements HasAttachments<Append> {
+    private static final RecordCodec<ChangeLog> LOG = RecordCodec.of(ChangeLog.class);
+
+    /** The tables of tasks are attachments too, under the hashes of the same numbers. */
+    private static final int NAME_MASK = 0x55555555;
+
+    public static Map<Long, byte[]> encode(List<ChangeLog> logs) {
+      return logs.stream().collect(Collectors.toMap(ChangeLog::storage, LOG::encode));
+    }
+
+    Logs probe() {
+      return new Logs(logs.values().stream().map(LOG::decode).toList());
+    }
+
+    @Override
+    public List<Attachment> attachments() {
+      return new TreeMap<>(logs)
+          .entrySet().stream()
+              .map(log -> new Attachment(log.getKey().hashCode() ^ NAME_MASK, log.getValue()))
+              .toList();
+    }
+
+    @Override
+    public Append withAttachments(List<byte[]> blocks) {
+      Iterator<byte[]> next = blocks.iterator();
+      Map<Long, byte[]> others = new TreeMap<>(logs);
+      others.replaceAll((_, _) -> next.next());
+      return new Append(files, others);
+    }
+  }
 
   record Share(long part, KeyRanges ranges) {}
 

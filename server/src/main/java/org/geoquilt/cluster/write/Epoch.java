@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.write;
 
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.EpochCommit;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
@@ -42,7 +47,8 @@ final class Epoch implements AutoCloseable {
   private boolean closed;
 
   /**
-   * The loads must have been admitted together at this head. It closes the transport.
+   * The loads must have been admitted together at this head. It closes the transport, and
+   * the spare lease, which it uses in place of a new one.
    *
    * @param avoided keys that no load touches. A footprint has few ranges, and might include them
    */
@@ -51,6 +57,7 @@ final class Epoch implements AutoCloseable {
       Snapshot head,
       List<SmallLoad> loads,
       KeyRanges avoided,
+      Optional<Lease> spare,
       LoadPreparation preparation,
       Transport transport,
       SortSpace room) {
@@ -66,7 +73,7 @@ final class Epoch implements AutoCloseable {
                       .add(edit));
     }
     lease =
-        catalog.openWrite(countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted));
+spare.orElseGet(() -> catalog.openWrite(countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted)));
     writes = new WriteSet(head);
     sorters =
         new PartSorters(
@@ -114,18 +121,21 @@ final class Epoch implements AutoCloseable {
   }
 
   /**
-   * Returns the version that shows the loads.
+   * Commits the loads; see {@link Catalog#commitEpoch}.
    *
-   * @param check is given each head that the epoch is about to follow, and throws to give up
+   * @param check is given each state that the epoch is about to follow, and throws to give up
    */
-  long commit(Consumer<Snapshot> check) {
+  EpochCommit commit(Supplier<EpochState> states, Predicate<EpochState> wantsNextLease, Consumer<EpochState> check) {
     return committer.commitEpoch(
         decide ->
             catalog.commitEpoch(
                 lease,
                 requests,
-                head -> {
-                  check.accept(head);
+                states,
+                wantsNextLease,
+                state -> {
+                  check.accept(state);
+                  Snapshot head = state.snapshot();
                   noteCheckedAt(head);
                   CatalogChange change = decide.apply(head);
                   before = head;

@@ -65,8 +65,8 @@ final class EpochCommitter {
             transports,
             room,
             clock,
-            new EpochValidator(catalog),
-            new EpochStatistics());
+            new EpochValidator(),
+            new EpochStatistics(), new SpareLease());
     yieldedAt = now();
   }
 
@@ -163,6 +163,11 @@ final class EpochCommitter {
   /** Any other committer would have to wait as long, so the pauses do not count as being stuck. */
   private void yieldToCutover() {
     shared.preparation().yieldToCutover(() -> yieldedAt = now());
+  }
+
+  /** Returns the lease that is kept for the next epoch. Whoever stops for a while must drop it. */
+  SpareLease spareLease() {
+    return shared.spare();
   }
 
   /** Whether it has no load at all. */

@@ -84,8 +84,8 @@ final class EpochQueue {
         long now = System.nanoTime();
         boolean isIdle = committer.isIdle();
         if (waiting.isEmpty() && isIdle && now - idleUntil >= 0) {
-          running = false;
-          return null;
+          running = committer.spareLease().exists();
+          return running ? committer.spareLease()::drop : null;
         } else if (committer.areHeldDue()) {
           return () -> replicate(committer.beginHeld());
         }

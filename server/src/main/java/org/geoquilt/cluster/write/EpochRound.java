@@ -1,5 +1,10 @@
 package org.geoquilt.cluster.write;
 
+import java.util.Objects;
+import java.util.Optional;
+import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.EpochCommit;
+import org.geoquilt.metadata.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +35,9 @@ final class EpochRound {
   /** Workers that are all slow stall now here and now there, so a load gives way only so often. */
   private static final int MAX_ROUNDS_TO_LEAVE = 2;
 
+  /** A state that is younger than this is probably still the latest, and is not read again. */
+  private static final Duration RECENT = Duration.ofMillis(20);
+
   /** What all the rounds of a committer have in common. The clock counts nanoseconds. */
   record Shared(
       Catalog catalog,
@@ -38,17 +46,21 @@ final class EpochRound {
       SortSpace room,
       LongSupplier clock,
       EpochValidator validator,
-      EpochStatistics statistics) {}
+      EpochStatistics statistics,
+      SpareLease spare) {}
 
   private final Shared shared;
   private final Catalog catalog;
   private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
   private KeyRanges avoided = KeyRanges.NONE;
   private List<SmallLoad> admitted = List.of();
-  private long checkedVersion;
+
+  /** The state against which the admitted loads were last checked. */
+  private EpochState checked;
+
+  private long begunAt;
   private int attempts;
-  private long token;
-  private Snapshot base;
+  private Optional<Lease> spare = Optional.empty();
   private Epoch epoch;
   private boolean failed;
   private boolean hasStalled;
@@ -96,32 +108,36 @@ final class EpochRound {
     if (!loads.isEmpty()) {
       attempt(
           () -> {
-            base = readHead(loads);
-            admitted = admit(loads, inFlight, base);
+            begunAt = now();
+            admitted = admit(loads, inFlight, readAfterSenders(loads));
+            spare = admitted.isEmpty() ? Optional.empty() : shared.spare().take(checked);
           });
     }
   }
 
   /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
-  private Snapshot readHead(List<SmallLoad> loads) {
-    Snapshot head = catalog.latest();
-    token = catalog.fence().lastToken();
+  private EpochState readAfterSenders(List<SmallLoad> loads) {
+    EpochState state = read(loads);
     if (loads.stream()
         .map(SmallLoad::ticket)
-        .allMatch(ticket -> ticket.token() == token && ticket.after() <= head.version())) {
-      return head;
+        .allMatch(ticket -> ticket.token() == state.token() && ticket.after() <= state.snapshot().version())) {
+      return state;
     }
     catalog.mark();
-    token = catalog.fence().readToken();
-    return catalog.latest();
+    return read(loads);
   }
 
-  private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head) {
-    EpochValidator.Decision decision = shared.validator().decide(loads, inFlight, head, token);
+  private EpochState read(List<SmallLoad> loads) {
+    return catalog.epochState(
+        loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList());
+  }
+
+  private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, EpochState state) {
+    EpochValidator.Decision decision = shared.validator().decide(loads, inFlight, state.snapshot(), state.token(), state.labels());
     decision
         .rejected()
         .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
-    checkedVersion = head.version();
+    checked = state;
     return decision.admitted();
   }
 
@@ -134,10 +150,7 @@ final class EpochRound {
             epoch =
                 new Epoch(
                     catalog,
-                    base,
-                    admitted,
-                    avoided,
-                    shared.preparation(),
+                    checked.snapshot(), admitted, avoided, spare, shared.preparation(),
                     transport,
                     shared.room());
             long stalledAt = now() + STALL.toNanos();
@@ -170,26 +183,42 @@ final class EpochRound {
           if (now() - lastStep > QuorumWriter.FRESH.toNanos()) {
             throw new PutOffException("the workers' answers are too old");
           }
-          yieldToCutover.run();
-          long version = epoch.commit(this::requireStillFit);
+          EpochCommit commit =
+              epoch.commit(
+                  () -> stateToFollow(yieldToCutover),
+                  state -> !shared.spare().isUsableAt(state),
+                  this::requireStillFit);
+          long version = commit.version();
           submissions()
               .forEach(
                   each ->
                       each.verdict.complete(
                           new CommitVerdict.Committed(version, epoch.firstRowIdsOf(each.load))));
+          commit.nextLease().ifPresent(shared.spare()::replace);
           epoch.reportTo(shared.validator());
           epoch.close();
         });
     return !failed;
   }
 
+  private EpochState stateToFollow(Runnable yieldToCutover) {
+    boolean isFirst = ++attempts == 1;
+    EpochState state =
+        isFirst && now() - begunAt < RECENT.toNanos() && catalog.isNewestSeen(checked.snapshot())
+            ? checked
+            : read(admitted);
+    if (isFirst && state.isPriorityClaimed()) {
+      yieldToCutover.run();
+      return read(admitted);
+    }
+    return state;
+  }
+
   /** This runs within the compare-and-set, and so decides. The first check only saves work. */
-  private void requireStillFit(Snapshot head) {
-    long checkedToken = token;
-    boolean unchanged = attempts++ == 0 && head.version() == checkedVersion;
-    token = catalog.fence().readToken();
-    if ((!unchanged || token != checkedToken)
-        && admit(admitted, List.of(), head).size() < admitted.size()) {
+  private void requireStillFit(EpochState state) {
+    boolean sameHead = attempts == 1 && state.snapshot().version() == checked.snapshot().version();
+    boolean sameToken = state.token() == checked.token();
+    if (!(sameHead && sameToken) && admit(admitted, List.of(), state).size() < admitted.size()) {
       throw new PutOffException("another commit or a revoked token has made a load unfit");
     }
   }
@@ -221,6 +250,7 @@ final class EpochRound {
     if (epoch != null) {
       epoch.close();
     }
+    spare.ifPresent(Lease::close);
   }
 
   private void refuseStalled(SqlException refusal) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import java.util.IdentityHashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.io.ByteArrayOutputStream;
@@ -45,6 +46,9 @@ final class EpochTransport implements Transport {
   private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments =
       new ConcurrentHashMap<>();
 
+  /** The probes of one round all have the same list, which is encoded once. */
+  private final IdentityHashMap<List<ChangeLog>, Map<Long, byte[]>> encodedLogs = new IdentityHashMap<>();
+
   /** The map is shared by all of a committer's epochs, and must be thread-safe. */
   EpochTransport(RpcClient client, Map<String, Long> openBytes) {
     this.client = client;
@@ -62,6 +66,7 @@ final class EpochTransport implements Transport {
     cutSegments();
     unsent.forEach(this::send);
     unsent.clear();
+    encodedLogs.clear();
     List<List<ReplicaRequest.Report>> arrived = new ArrayList<>();
     Queues.drainUninterruptibly(reports, arrived, 1, limit);
     reports.drainTo(arrived);
@@ -97,7 +102,7 @@ final class EpochTransport implements Transport {
       return;
     }
     long bytes = files.stream().mapToLong(file -> file.bytes().length).sum();
-    var append = new SegmentProtocol.Append(files, new SegmentProtocol.Logs(probed));
+    var append = new SegmentProtocol.Append(files, encodedLogs.computeIfAbsent(probed, SegmentProtocol.Append::encode));
     countOpen(worker, bytes);
     Thread.startVirtualThread(
         () -> {

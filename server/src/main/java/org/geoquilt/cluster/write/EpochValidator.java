@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.metadata.EpochState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,27 +60,14 @@ final class EpochValidator {
    */
   record Decision(List<SmallLoad> admitted, Map<Long, CommitVerdict> rejected) {}
 
-  private final Catalog catalog;
   private final Map<Long, History> histories = new HashMap<>();
 
-  EpochValidator(Catalog catalog) {
-    this.catalog = catalog;
-  }
-
   /**
-   * Decides which loads may follow the head together. The token was read after the head.
+   * Decides which loads may follow the head together. The token and labels were read after it.
    *
    * @param inFlight the loads of other epochs, which will probably commit first
    */
-  Decision decide(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head, long token) {
-    LabelLookup labels =
-        catalog
-            .loadRecords()
-            .lookUp(
-                loads.stream()
-                    .map(load -> load.request().label())
-                    .filter(Objects::nonNull)
-                    .toList());
+  Decision decide(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head, long token, LabelLookup labels) {
     Decision decision = new Decision(new ArrayList<>(), new LinkedHashMap<>());
     Set<Claim> taken = new HashSet<>();
     inFlight.stream()

@@ -184,7 +184,10 @@ final class LoadCommitter {
     sorters.sealAll();
     List<StagedPart> staged = staged();
     if (!staged.isEmpty()) {
-      writer.replicate(staged, catalog::latest, writes::keptLogs, checkpoint);
+      // An epoch's base was read a moment ago, and so serves for the first round.
+      AtomicInteger reads = new AtomicInteger();
+      Supplier<Snapshot> target = () -> reads.getAndIncrement() == 0 ? writes.base() : catalog.latest();
+      writer.replicate(staged, target, writes::keptLogs, checkpoint);
       writer.confirm(staged, writes::keptLogs, checkpoint);
     }
   }

@@ -37,7 +37,7 @@ class EpochValidatorTest {
   @Test
   void testEpochThatAForcedRecoveryLostVouchesForNoRow() {
     catalog.create();
-    EpochValidator validator = new EpochValidator(catalog);
+    EpochValidator validator = new EpochValidator();
     Table shared = afterDeletion(new Table(7, "t", List.of(), List.of()), 1, 0);
     validator.remember(shared, afterDeletion(shared, 2, 0), List.of(deletion(shared, 100)));
     Snapshot recovered = new Snapshot(2, List.of(afterDeletion(shared, 2, 1)), Layout.UNPLACED);
@@ -51,7 +51,7 @@ class EpochValidatorTest {
             0);
 
     EpochValidator.Decision decision =
-        validator.decide(List.of(load), List.of(), recovered, load.ticket().token());
+        validator.decide(List.of(load), List.of(), recovered, load.ticket().token(), catalog.loadRecords().lookUp(List.of()));
 
     assertThat(decision.rejected().values()).containsExactly(new CommitVerdict.Outdated());
   }

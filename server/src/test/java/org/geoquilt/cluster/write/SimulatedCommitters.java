@@ -113,7 +113,7 @@ public final class SimulatedCommitters {
     }
 
     private void commitAll() {
-      while (!waiting.isEmpty() || !committer.isIdle()) {
+      while (!waiting.isEmpty() || !committer.isIdle() || committer.spareLease().exists()) {
         if (!replicated.isEmpty()) {
           finish(replicated.remove());
         } else if (committer.areHeldDue()) {
@@ -122,6 +122,8 @@ public final class SimulatedCommitters {
         } else if (!waiting.isEmpty() && committer.movingEpochs() < EpochPacing.MAX_IN_FLIGHT) {
           time.sleep(world.random().nextLong(200));
           begin();
+        } else if (committer.isIdle() && waiting.isEmpty() && world.random().nextInt(50) == 0) {
+          committer.spareLease().drop();
         } else {
           time.sleep(POLL);
         }
@@ -134,6 +136,7 @@ public final class SimulatedCommitters {
       waiting.clear();
       if (committer.isIdle() && world.loses()) {
         starts++;
+        committer.spareLease().drop();
         committer = start();
         return;
       }
