@@ -56,9 +56,17 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
    * no move.
    */
   public List<ChangeLog> requiredLogs(Snapshot snapshot) {
+    return requiredLogs(snapshot, snapshot.version());
+  }
+
+  /**
+   * Does the same for reports that were asked for at an earlier version. They cannot show that a
+   * later change is lost, so a log that has one counts in full.
+   */
+  List<ChangeLog> requiredLogs(Snapshot snapshot, long reportedAt) {
     Stream<ChangeLog> past =
         Stream.concat(snapshot.history().logs().stream(), namedVersions(snapshot).stream());
-    return Stream.concat(snapshot.logs().stream(), past.map(this::whereHeld)).toList();
+    return Stream.concat(snapshot.logs().stream(), past.map(log -> log.version() > reportedAt ? log : whereHeld(log))).toList();
   }
 
   /**

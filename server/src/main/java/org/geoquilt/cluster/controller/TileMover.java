@@ -132,7 +132,7 @@ final class TileMover {
       Snapshot copied = catalog.latest();
       ReplicaReports reports = fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
       Snapshot committed =
-          CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports));
+          CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports, copied.version()));
       Layout ready =
           Cutover.towards(committed.layout(), target, reports.requiredLogs(copied), reports);
       if (ready.equals(committed.layout())) {
@@ -161,7 +161,7 @@ final class TileMover {
           List<Member> workers = catalog.members().workers();
           boolean noneRestarted =
               incarnations(workers).entrySet().containsAll(incarnations.entrySet());
-          List<ChangeLog> all = reports.requiredLogs(base);
+          List<ChangeLog> all = reports.requiredLogs(base, joined.version());
           List<ChangeLog> logs = noneRestarted ? logsToProve(all, joined.version()) : all;
           Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
           return new CatalogChange(base.withLayout(safe), workers);
@@ -237,12 +237,12 @@ final class TileMover {
         });
   }
 
-  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports) {
+  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports, long reportedAt) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
     return new CatalogChange(
         base.withLayout(
             Cutover.towards(
-                base.layout(), target, reports.requiredLogs(base), reports.of(reporters))),
+                base.layout(), target, reports.requiredLogs(base, reportedAt), reports.of(reporters))),
         reporters);
   }
 }

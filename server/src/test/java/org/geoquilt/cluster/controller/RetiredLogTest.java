@@ -68,6 +68,24 @@ class RetiredLogTest {
         .isEqualTo(current);
   }
 
+  @Test
+  void testMoveWaitsForRowsThatWereLoadedAndRetiredAfterTheReports() {
+    ChangeLog retired =
+        ChangeLog.empty(STORAGE).with(10, List.of(new PartRef(1, false, KeyRanges.ALL)), List.of());
+    Revision truncation = new Revision(12, table(retired).oid(), Optional.of(table(retired)), true);
+    Snapshot snapshot =
+        new Snapshot(15, List.of(), layout("giver"))
+            .withHistory(new History(Duration.ofDays(1), 0, List.of(truncation), List.of()));
+    Inventory empty = new Inventory(1, 0, Map.of());
+    ReplicaReports reports = new ReplicaReports(Map.of("giver", empty, "taker", empty));
+
+    assertThat(Cutover.towards(layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 9), reports))
+        .isEqualTo(layout("giver"));
+    assertThat(Cutover.towards(layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 10), reports))
+        .as("rows that later reports do not show are lost")
+        .isEqualTo(layout("taker"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void testMoveTakesANamedSnapshotAlongAfterTheSuccessorIsPurged(boolean purgedByRelease03) {
