@@ -1,13 +1,13 @@
 package org.geoquilt.metadata;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.ReferentialIntegrity;
 import org.geoquilt.catalog.Role;
@@ -106,13 +106,19 @@ record CatalogCommitter(
               attempts.getAndIncrement() == 0 && wantsNextLease.test(state)
                   ? Optional.of(leases.draftWrite(state.counter(), lease.idCount()))
                   : Optional.empty();
-          return (state.isCrowded() ? space.admit(state.snapshot(), decided, deadline) : Optional.of(decided))
+          return (state.isCrowded()
+                  ? space.admit(state.snapshot(), decided, deadline)
+                  : Optional.of(decided))
               .flatMap(change -> tryCommitEpoch(state, lease, requests, change, next));
         });
   }
 
   private Optional<EpochCommit> tryCommitEpoch(
-      EpochState state, Lease lease, Map<Long, LoadRequest> requests, CatalogChange change, Optional<Leases.Draft> next) {
+      EpochState state,
+      Lease lease,
+      Map<Long, LoadRequest> requests,
+      CatalogChange change,
+      Optional<Leases.Draft> next) {
     CommitAttempt commit = new CommitAttempt(entries, versions, state.head(), change);
     List<StoreOperation> alongside = new ArrayList<>(loads.storeEpoch(commit.version(), requests));
     alongside.addAll(

@@ -99,9 +99,7 @@ record CatalogEntries(MetadataStore store) {
   }
 
   <T> Optional<Read<T>> read(String path, Parser<T> type) {
-    return store
-        .read(path)
-        .map(entry -> decode(path, entry, type));
+    return store.read(path).map(entry -> decode(path, entry, type));
   }
 
   static <T> Read<T> decode(String path, MetadataStore.Entry entry, Parser<T> type) {

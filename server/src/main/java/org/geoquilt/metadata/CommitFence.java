@@ -18,8 +18,7 @@ import org.geoquilt.metadata.zookeeper.StoreOperation;
  * it was paused, and the records of the versions so far tell whether one has.
  */
 public final class CommitFence {
-  static final String PATH =
-      CatalogEntries.escapedPath(CatalogEntries.NOTES, "commit-fence");
+  static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "commit-fence");
 
   /**
    * One attempt to have a load committed.

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.metadata.proto.CatalogProto;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**
@@ -19,20 +19,31 @@ public final class EpochState {
   /** The note by which a slow commit asks loads to let it go first. */
   public static final String PRIORITY_NOTE = "claimed-right-of-way";
 
-  private static final String PRIORITY = CatalogEntries.escapedPath(CatalogEntries.NOTES, PRIORITY_NOTE);
+  private static final String PRIORITY =
+      CatalogEntries.escapedPath(CatalogEntries.NOTES, PRIORITY_NOTE);
 
   private static final List<String> PATHS =
-      List.of(CatalogEntries.HEAD, CommitFence.PATH, CatalogEntries.IDS, CatalogSpace.CROWDED, PRIORITY);
+      List.of(
+          CatalogEntries.HEAD,
+          CommitFence.PATH,
+          CatalogEntries.IDS,
+          CatalogSpace.CROWDED,
+          PRIORITY);
 
   private final Map<String, Optional<MetadataStore.Entry>> stored = new HashMap<>();
   private final CatalogEntries.Read<CatalogProto.Root> head;
   private final Snapshot snapshot;
   private final LabelLookup labels;
 
-  EpochState(CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted) {
+  EpochState(
+      CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted) {
     long seen = versions.highestSeen();
     labels = loads.lookUp(wanted, paths -> readBefore(paths, entries.store()));
-    head = VersionReader.notBefore(seen, decode(CatalogEntries.HEAD, CatalogProto.Root.parser()).orElseThrow(VersionReader::noCatalog));
+    head =
+        VersionReader.notBefore(
+            seen,
+            decode(CatalogEntries.HEAD, CatalogProto.Root.parser())
+                .orElseThrow(VersionReader::noCatalog));
     snapshot = versions.load(head.value()).snapshot();
   }
 
@@ -51,7 +62,9 @@ public final class EpochState {
   }
 
   private long number(String path) {
-    return decode(path, CatalogProto.Scalar.parser()).map(read -> read.value().getValue()).orElse(0L);
+    return decode(path, CatalogProto.Scalar.parser())
+        .map(read -> read.value().getValue())
+        .orElse(0L);
   }
 
   CatalogEntries.Read<CatalogProto.Root> head() {

@@ -102,10 +102,7 @@ final class Leases {
   }
 
   Lease openWrite(String label, boolean load, int ids) {
-    return CatalogEntries.retry(
-        () ->
-            tryOpen(
-                label, load, ids, Leases::pathsOfWrite));
+    return CatalogEntries.retry(() -> tryOpen(label, load, ids, Leases::pathsOfWrite));
   }
 
   Optional<Lease> tryLead(String name) {
@@ -149,7 +146,11 @@ final class Leases {
   }
 
   private Draft draft(
-      CatalogEntries.Read<CatalogProto.Scalar> counter, String name, boolean load, int ids, LongFunction<List<String>> paths) {
+      CatalogEntries.Read<CatalogProto.Scalar> counter,
+      String name,
+      boolean load,
+      int ids,
+      LongFunction<List<String>> paths) {
     long id = counter.value().getValue();
     CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
     Optional.ofNullable(name).ifPresent(draft::setName);

@@ -1,7 +1,5 @@
 package org.geoquilt.metadata;
 
-import java.util.function.Function;
-import org.geoquilt.metadata.zookeeper.MetadataStore;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
@@ -16,10 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.plan.PlanBuilder;
 
@@ -111,7 +111,8 @@ public final class LoadRecords {
   }
 
   /** Does the same through a reader that is called once, and may read more in that round trip. */
-  LabelLookup lookUp(List<String> labels, Function<List<String>, List<Optional<MetadataStore.Entry>>> reader) {
+  LabelLookup lookUp(
+      List<String> labels, Function<List<String>, List<Optional<MetadataStore.Entry>>> reader) {
     return new LabelLookup(entries, archive, producers, labels, reader);
   }
 

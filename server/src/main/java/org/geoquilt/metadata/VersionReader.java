@@ -59,7 +59,8 @@ final class VersionReader {
   }
 
   /** Returns the head, unless it is older than a version that was seen before it was read. */
-  static CatalogEntries.Read<CatalogProto.Root> notBefore(long seen, CatalogEntries.Read<CatalogProto.Root> head) {
+  static CatalogEntries.Read<CatalogProto.Root> notBefore(
+      long seen, CatalogEntries.Read<CatalogProto.Root> head) {
     if (head.value().getVersion() < seen) {
       throw new SqlException(
           SqlState.UNAVAILABLE,

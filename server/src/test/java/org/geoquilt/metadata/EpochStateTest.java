@@ -40,7 +40,11 @@ class EpochStateTest {
 
   private EpochCommit commit(Lease lease, String label, Supplier<EpochState> states) {
     return committer.commitEpoch(
-        lease, Map.of(-1L, LoadRequest.of(label)), states, _ -> true, state -> new CatalogChange(state.snapshot()));
+        lease,
+        Map.of(-1L, LoadRequest.of(label)),
+        states,
+        _ -> true,
+        state -> new CatalogChange(state.snapshot()));
   }
 
   @Test

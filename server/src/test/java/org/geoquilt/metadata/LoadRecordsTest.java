@@ -171,7 +171,12 @@ class LoadRecordsTest {
   }
 
   private void commitEpoch(Map<Long, LoadRequest> loads) {
-    writer.commitEpoch(writer.openWrite(), loads, () -> writer.epochState(List.of()), _ -> false, state -> new CatalogChange(state.snapshot()));
+    writer.commitEpoch(
+        writer.openWrite(),
+        loads,
+        () -> writer.epochState(List.of()),
+        _ -> false,
+        state -> new CatalogChange(state.snapshot()));
   }
 
   @Test

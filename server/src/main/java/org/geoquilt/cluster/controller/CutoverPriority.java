@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-import org.geoquilt.metadata.EpochState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -9,6 +8,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.EpochState;
 import org.geoquilt.metadata.Lease;
 
 /**

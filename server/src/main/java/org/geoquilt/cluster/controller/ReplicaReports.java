@@ -66,7 +66,10 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
   List<ChangeLog> requiredLogs(Snapshot snapshot, long reportedAt) {
     Stream<ChangeLog> past =
         Stream.concat(snapshot.history().logs().stream(), namedVersions(snapshot).stream());
-    return Stream.concat(snapshot.logs().stream(), past.map(log -> log.version() > reportedAt ? log : whereHeld(log))).toList();
+    return Stream.concat(
+            snapshot.logs().stream(),
+            past.map(log -> log.version() > reportedAt ? log : whereHeld(log)))
+        .toList();
   }
 
   /**

@@ -132,7 +132,8 @@ final class TileMover {
       Snapshot copied = catalog.latest();
       ReplicaReports reports = fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
       Snapshot committed =
-          CutoverPriority.update(catalog, term, base -> cutOver(base, target, reports, copied.version()));
+          CutoverPriority.update(
+              catalog, term, base -> cutOver(base, target, reports, copied.version()));
       Layout ready =
           Cutover.towards(committed.layout(), target, reports.requiredLogs(copied), reports);
       if (ready.equals(committed.layout())) {
@@ -237,12 +238,16 @@ final class TileMover {
         });
   }
 
-  private CatalogChange cutOver(Snapshot base, Layout target, ReplicaReports reports, long reportedAt) {
+  private CatalogChange cutOver(
+      Snapshot base, Layout target, ReplicaReports reports, long reportedAt) {
     List<Member> reporters = reports.reporters(catalog.members().workers());
     return new CatalogChange(
         base.withLayout(
             Cutover.towards(
-                base.layout(), target, reports.requiredLogs(base, reportedAt), reports.of(reporters))),
+                base.layout(),
+                target,
+                reports.requiredLogs(base, reportedAt),
+                reports.of(reporters))),
         reporters);
   }
 }

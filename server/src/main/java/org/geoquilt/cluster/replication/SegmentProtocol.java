@@ -1,21 +1,21 @@
 package org.geoquilt.cluster.replication;
 
-import java.util.Iterator;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.geoquilt.rpc.HasAttachments;
-import org.geoquilt.data.codec.RecordCodec;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.HasAttachments;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.storage.PartIdentity;
@@ -44,7 +44,8 @@ public final class SegmentProtocol {
    *
    * @param logs each encoded, by its storage
    */
-  public record Append(List<Chunk> files, Map<Long, byte[]> logs) implements HasAttachments<Append> {
+  public record Append(List<Chunk> files, Map<Long, byte[]> logs)
+      implements HasAttachments<Append> {
     private static final RecordCodec<ChangeLog> LOG = RecordCodec.of(ChangeLog.class);
 
     /** The tables of tasks are attachments too, under the hashes of the same numbers. */

@@ -1,10 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.geoquilt.metadata.EpochState;
-import org.geoquilt.metadata.EpochCommit;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
@@ -12,15 +7,20 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.EpochCommit;
+import org.geoquilt.metadata.EpochState;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.storage.SegmentSchema;
@@ -47,8 +47,8 @@ final class Epoch implements AutoCloseable {
   private boolean closed;
 
   /**
-   * The loads must have been admitted together at this head. It closes the transport, and
-   * the spare lease, which it uses in place of a new one.
+   * The loads must have been admitted together at this head. It closes the transport, and the spare
+   * lease, which it uses in place of a new one.
    *
    * @param avoided keys that no load touches. A footprint has few ranges, and might include them
    */
@@ -73,7 +73,10 @@ final class Epoch implements AutoCloseable {
                       .add(edit));
     }
     lease =
-spare.orElseGet(() -> catalog.openWrite(countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted)));
+        spare.orElseGet(
+            () ->
+                catalog.openWrite(
+                    countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted)));
     writes = new WriteSet(head);
     sorters =
         new PartSorters(
@@ -125,7 +128,10 @@ spare.orElseGet(() -> catalog.openWrite(countParts(SmallLoad.Edit::added) + coun
    *
    * @param check is given each state that the epoch is about to follow, and throws to give up
    */
-  EpochCommit commit(Supplier<EpochState> states, Predicate<EpochState> wantsNextLease, Consumer<EpochState> check) {
+  EpochCommit commit(
+      Supplier<EpochState> states,
+      Predicate<EpochState> wantsNextLease,
+      Consumer<EpochState> check) {
     return committer.commitEpoch(
         decide ->
             catalog.commitEpoch(

@@ -66,7 +66,8 @@ final class EpochCommitter {
             room,
             clock,
             new EpochValidator(),
-            new EpochStatistics(), new SpareLease());
+            new EpochStatistics(),
+            new SpareLease());
     yieldedAt = now();
   }
 

@@ -1,23 +1,22 @@
 package org.geoquilt.cluster.write;
 
-import java.util.Objects;
-import java.util.Optional;
-import org.geoquilt.metadata.EpochState;
-import org.geoquilt.metadata.EpochCommit;
-import org.geoquilt.metadata.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.EpochCommit;
+import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.Lease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,7 +119,9 @@ final class EpochRound {
     EpochState state = read(loads);
     if (loads.stream()
         .map(SmallLoad::ticket)
-        .allMatch(ticket -> ticket.token() == state.token() && ticket.after() <= state.snapshot().version())) {
+        .allMatch(
+            ticket ->
+                ticket.token() == state.token() && ticket.after() <= state.snapshot().version())) {
       return state;
     }
     catalog.mark();
@@ -133,7 +134,8 @@ final class EpochRound {
   }
 
   private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, EpochState state) {
-    EpochValidator.Decision decision = shared.validator().decide(loads, inFlight, state.snapshot(), state.token(), state.labels());
+    EpochValidator.Decision decision =
+        shared.validator().decide(loads, inFlight, state.snapshot(), state.token(), state.labels());
     decision
         .rejected()
         .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
@@ -150,7 +152,11 @@ final class EpochRound {
             epoch =
                 new Epoch(
                     catalog,
-                    checked.snapshot(), admitted, avoided, spare, shared.preparation(),
+                    checked.snapshot(),
+                    admitted,
+                    avoided,
+                    spare,
+                    shared.preparation(),
                     transport,
                     shared.room());
             long stalledAt = now() + STALL.toNanos();

@@ -1,12 +1,12 @@
 package org.geoquilt.cluster.write;
 
-import java.util.IdentityHashMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,8 @@ final class EpochTransport implements Transport {
       new ConcurrentHashMap<>();
 
   /** The probes of one round all have the same list, which is encoded once. */
-  private final IdentityHashMap<List<ChangeLog>, Map<Long, byte[]>> encodedLogs = new IdentityHashMap<>();
+  private final IdentityHashMap<List<ChangeLog>, Map<Long, byte[]>> encodedLogs =
+      new IdentityHashMap<>();
 
   /** The map is shared by all of a committer's epochs, and must be thread-safe. */
   EpochTransport(RpcClient client, Map<String, Long> openBytes) {
@@ -102,7 +103,9 @@ final class EpochTransport implements Transport {
       return;
     }
     long bytes = files.stream().mapToLong(file -> file.bytes().length).sum();
-    var append = new SegmentProtocol.Append(files, encodedLogs.computeIfAbsent(probed, SegmentProtocol.Append::encode));
+    var append =
+        new SegmentProtocol.Append(
+            files, encodedLogs.computeIfAbsent(probed, SegmentProtocol.Append::encode));
     countOpen(worker, bytes);
     Thread.startVirtualThread(
         () -> {

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.metadata.EpochState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,7 +7,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,7 +14,6 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LabelLookup;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.ProducerLabel;
@@ -67,7 +64,12 @@ final class EpochValidator {
    *
    * @param inFlight the loads of other epochs, which will probably commit first
    */
-  Decision decide(List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head, long token, LabelLookup labels) {
+  Decision decide(
+      List<SmallLoad> loads,
+      List<SmallLoad> inFlight,
+      Snapshot head,
+      long token,
+      LabelLookup labels) {
     Decision decision = new Decision(new ArrayList<>(), new LinkedHashMap<>());
     Set<Claim> taken = new HashSet<>();
     inFlight.stream()

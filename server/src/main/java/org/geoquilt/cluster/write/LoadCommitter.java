@@ -186,7 +186,8 @@ final class LoadCommitter {
     if (!staged.isEmpty()) {
       // An epoch's base was read a moment ago, and so serves for the first round.
       AtomicInteger reads = new AtomicInteger();
-      Supplier<Snapshot> target = () -> reads.getAndIncrement() == 0 ? writes.base() : catalog.latest();
+      Supplier<Snapshot> target =
+          () -> reads.getAndIncrement() == 0 ? writes.base() : catalog.latest();
       writer.replicate(staged, target, writes::keptLogs, checkpoint);
       writer.confirm(staged, writes::keptLogs, checkpoint);
     }

@@ -79,9 +79,13 @@ class RetiredLogTest {
     Inventory empty = new Inventory(1, 0, Map.of());
     ReplicaReports reports = new ReplicaReports(Map.of("giver", empty, "taker", empty));
 
-    assertThat(Cutover.towards(layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 9), reports))
+    assertThat(
+            Cutover.towards(
+                layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 9), reports))
         .isEqualTo(layout("giver"));
-    assertThat(Cutover.towards(layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 10), reports))
+    assertThat(
+            Cutover.towards(
+                layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 10), reports))
         .as("rows that later reports do not show are lost")
         .isEqualTo(layout("taker"));
   }

@@ -51,7 +51,12 @@ class EpochValidatorTest {
             0);
 
     EpochValidator.Decision decision =
-        validator.decide(List.of(load), List.of(), recovered, load.ticket().token(), catalog.loadRecords().lookUp(List.of()));
+        validator.decide(
+            List.of(load),
+            List.of(),
+            recovered,
+            load.ticket().token(),
+            catalog.loadRecords().lookUp(List.of()));
 
     assertThat(decision.rejected().values()).containsExactly(new CommitVerdict.Outdated());
   }
