@@ -24,6 +24,7 @@ import org.geoquilt.optimizer.rule.CoordinateWindow;
 import org.geoquilt.optimizer.rule.DisjunctionFilters;
 import org.geoquilt.optimizer.rule.DisjunctiveJoins;
 import org.geoquilt.optimizer.rule.ImpliedConditions;
+import org.geoquilt.optimizer.rule.GuardedOperands;
 import org.geoquilt.optimizer.rule.JoinedValuesFilter;
 import org.geoquilt.optimizer.rule.LateProjection;
 import org.geoquilt.optimizer.rule.NearestJoinPushdown;
@@ -71,8 +72,8 @@ public final class Optimizer {
     Plan searched =
         new NearestRows(estimates).rewrite(new SubqueryZones(estimates).rewrite(pushed));
     Plan late = new LateProjection(estimates).rewrite(searched);
-    Plan filtered =
-        new ImpliedConditions(estimates).rewrite(new DisjunctiveJoins(estimates).rewrite(late));
+    Plan guarded = GuardedOperands.apply(new DisjunctiveJoins(estimates).rewrite(late));
+    Plan filtered = new ImpliedConditions(estimates).rewrite(guarded);
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(SemiJoinPushdown.apply(filtered));
     Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
     Plan divided =

@@ -25,6 +25,14 @@ class SearchedJoinsTest {
   private static final String PLAIN = "CASE WHEN random() < 2 THEN %s END";
   private static final String NEAREST =
       "SELECT n.id FROM plot n ORDER BY n.g <-> t.a, n.id LIMIT 1";
+  private static final List<String> KINDS_OF_JOIN =
+        List.of(
+            "SELECT p.id, t.id FROM plot p JOIN trip t ON %s ORDER BY 1, 2",
+            "SELECT p.id, t.id FROM plot p LEFT JOIN trip t ON %s ORDER BY 1, 2",
+            "SELECT p.id, t.id FROM plot p RIGHT JOIN trip t ON %s ORDER BY 1, 2",
+            "SELECT p.id, t.id FROM plot p FULL JOIN trip t ON %s ORDER BY 1, 2",
+            "SELECT id FROM trip t WHERE EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1",
+            "SELECT id FROM trip t WHERE NOT EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1");
   private static TestCluster cluster;
   private static SqlClient analyst;
 
@@ -40,6 +48,7 @@ class SearchedJoinsTest {
         FROM generate_series(0, 399) i;
         CREATE TABLE plot AS SELECT id / 9 AS id, kind, ST_Expand(a, id % 3 / 8.0 + 0.01 * (id % 2)) AS g
         FROM trip WHERE id % 9 = 1 AND id % 3 + id % 2 > 0;
+        CREATE TABLE survey AS SELECT id, id % 2 AS zone, ST_SetSRID(b, CASE id % 2 WHEN 0 THEN 4326 ELSE 4269 END) AS g FROM trip;
         DELETE FROM trip WHERE id % 37 = 0""");
     cluster.catalog().setMinTiles(16);
     analyst.run("CALL system.rebalance()");
@@ -82,17 +91,16 @@ class SearchedJoinsTest {
         "ST_Covers(p.g::geography, t.a::geography) OR ST_Intersects(p.g::geography, t.a::geography)",
         "t.kind < 5 AND (ST_Intersects(p.g, t.a) AND p.kind = 1 OR ST_DWithin(p.g, t.b, 0.1) = true)",
         "ST_Equals(ST_Centroid(p.g), t.b) OR ST_Touches(p.g, t.a)",
+        "t.kind <> 0 AND ST_MaxDistance(p.g, t.a) < 1.0 / t.kind",
+        "t.kind <> 0 AND ST_DWithin(p.g, t.a, 0.2 / t.kind)",
+        "p.kind <> 0 AND ST_Intersects(ST_Expand(p.g, 0.1 / p.kind), t.a) IS TRUE",
+        "t.kind <> 0 AND ST_DWithin(p.g::geography, ST_Translate(t.a, 1 / t.kind, 0)::geography, 9)",
+        "t.kind <> 0 AND p.id = 100 / t.kind OR ST_Intersects(p.g, t.a)",
+        "t.kind <> 0 AND (100 / t.kind = p.id OR ST_Intersects(p.g, t.a))",
         "p.g IS NOT NULL AND ST_Intersects(p.g, t.a) AND 100 / (t.id - 134) > 0 OR ST_Within(t.b, p.g)"
       })
   void testConditionIsSearchedInEveryKindOfJoin(String condition) throws SQLException {
-    for (String query :
-        List.of(
-            "SELECT p.id, t.id FROM plot p JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p LEFT JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p RIGHT JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p FULL JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT id FROM trip t WHERE EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1",
-            "SELECT id FROM trip t WHERE NOT EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1")) {
+    for (String query : KINDS_OF_JOIN) {
       String searched = query.formatted(condition);
       assertThat(analyst.run(searched))
           .as(searched)
@@ -120,6 +128,61 @@ class SearchedJoinsTest {
     String query = "SELECT count(*), sum(p.id * t.id) FROM plot p JOIN trip t ON ";
     assertThat(analyst.run(query + condition))
         .isEqualTo(analyst.run(query + PLAIN.formatted(condition)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t.kind = 0 OR p.id = 100 / t.kind OR ST_Intersects(p.g, t.a)",
+        "p.kind = 0 OR ST_DWithin(p.g, t.a, 0.1 / p.kind)",
+        "t.kind <> 0 AND (100 / t.kind > 60 OR ST_Intersects(p.g, t.a))",
+        "t.kind <> 0 AND (p.id = 100 / t.kind) IS TRUE"
+      })
+  void testEarlierTermKeepsALaterOneFromFailing(String condition) throws SQLException {
+    for (String query : KINDS_OF_JOIN) {
+      assertThat(analyst.run(query.formatted(condition)))
+          .as(query)
+          .isEqualTo(analyst.run(query.formatted(PLAIN.formatted(condition))));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a.zone = b.zone AND ST_Distance(a.g::geography, b.g::geography) / 1000 < 15",
+        "ST_SRID(a.g) = ST_SRID(b.g) AND ST_Distance(a.g::geography, b.g::geography) / 1000 < 15",
+        "a.zone = b.zone AND ST_DistanceSphere(a.g, b.g) / 1000 < 15",
+        "a.zone = b.zone AND ST_MaxDistance(a.g, b.g) < a.zone / 10.0 + b.zone / 9.0",
+        "a.zone = 1 OR b.zone = 1 OR ST_DWithin(a.g, b.g, 0.2)"
+      })
+  void testShapesOfOtherSystemsAreNotCompared(String condition) throws SQLException {
+    String query = "SELECT count(*), sum(a.id * b.id) FROM survey a LEFT JOIN survey b ON ";
+    assertThat(analyst.run(query + condition))
+        .isEqualTo(analyst.run(query + PLAIN.formatted(condition)));
+  }
+
+  /** The policy makes its table a computed side, which is then nested below a stored one. */
+  @Test
+  void testChainOfJoinsEndsInATableWhosePolicyHasASubquery() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE nest AS TABLE trip; ALTER TABLE nest ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY known ON nest USING (EXISTS (SELECT FROM plot p WHERE p.kind = nest.kind AND p.kind > 0));
+        CREATE TABLE perch AS TABLE trip; ALTER TABLE perch ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY known ON perch USING (kind > 0)""");
+    analyst.run("CREATE ROLE visitor");
+    analyst.run("GRANT SELECT ON nest, perch, plot TO visitor");
+    String query =
+        """
+        SELECT id FROM perch s WHERE EXISTS (SELECT FROM plot p WHERE ST_Intersects(s.a, p.g)
+          AND NOT EXISTS (SELECT FROM nest t WHERE %s)) ORDER BY 1""";
+    String condition = "ST_DWithin(p.g, t.b, 0.01) AND t.id < 200";
+    try (SqlClient visitor = new SqlClient(cluster.connect())) {
+      visitor.run("SET ROLE visitor");
+      assertThat(visitor.run(query.formatted(condition)))
+          .isNotEmpty()
+          .isEqualTo(visitor.run(query.formatted(PLAIN.formatted(condition))));
+    }
   }
 
   @Test
@@ -202,6 +265,37 @@ class SearchedJoinsTest {
                                 .formatted("WHERE t.id <> 10")
                                 .replace("LIMIT 9 OFFSET 2", "OFFSET 2"))
                     + " LIMIT 9"));
+  }
+
+  @Test
+  void testKeyOfUnknownSelectivityIsNotGivenUpForADerivedBound() throws SQLException {
+    String query = "SELECT count(*) FROM trip t JOIN trip u ON %s AND ST_Distance(t.a, u.a) * 111 < 5";
+    assertThat(planOf(query.formatted("t.id = u.id + 1"))).doesNotContain("spatial join");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "x.id = a.id AND x.kind = b.id AND y.id = x.id, false",
+    "x.id = a.id AND y.id = x.kind AND y.kind = b.id, false",
+    "x.id = a.id AND y.id = b.id, true"
+  })
+  void testDisjunctionIsExpandedUnlessOtherTablesConnectItsSides(String keys, boolean isExpanded)
+      throws SQLException {
+    String plan =
+        planOf(
+            "SELECT count(*) FROM trip a, trip b, plot x, plot y WHERE (ST_DWithin(a.a, b.a, 3) OR a.kind = b.kind) AND "
+                + keys);
+    assertThat(plan.contains("spatial join")).as(plan).isEqualTo(isExpanded);
+  }
+
+  @Test
+  void testLongValuesDoNotTravelInPlaceOfShortOutputs() throws SQLException {
+    analyst.run(
+        "CREATE TABLE report AS SELECT i, repeat(md5(i::text), 250) AS body FROM generate_series(1, 2000) i");
+    String query = "SELECT i, left(body, 9) FROM report ORDER BY i LIMIT 900";
+    analyst.run(query);
+    List<String> bytes = analyst.run("SELECT peak_memory_bytes FROM system.queries WHERE sql = '" + query + "'");
+    assertThat(Long.parseLong(bytes.getFirst())).isLessThan(2_000_000L);
   }
 
   @Test

@@ -55,7 +55,11 @@ final class SpatialPlacement {
     }
   }
 
+  /** A side keeps the exchange that it has, since EagerErrors runs parts of a finished plan. */
   private static Plan computed(JoinSide.BroadcastSide side, Reach reach) {
+    if (side.rows() instanceof SpatialShuffle || side.rows() instanceof Broadcast) {
+      return side.rows();
+    }
     Placed rows = byPlace(ExchangePlanner.place(side.rows()), side.operand());
     if (isConstant(side.rows())) {
       return new Broadcast(rows.gathered());

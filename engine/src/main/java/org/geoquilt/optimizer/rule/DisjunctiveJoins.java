@@ -1,7 +1,9 @@
 package org.geoquilt.optimizer.rule;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.hashjoin.JoinKeys;
@@ -11,6 +13,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Union;
 
 /**
@@ -27,8 +30,19 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
 
   /** Rewrites a plan whose predicates have been pushed down. */
   public Plan rewrite(Plan plan) {
-    Plan step = plan.mapInputs(this::rewrite);
-    if (!(step instanceof Join join) || isSearched(join, join.condition())) {
+    return rewrite(plan, Detours.NONE);
+  }
+
+  private Plan rewrite(Plan plan, Detours detours) {
+    Plan step =
+        switch (plan) {
+          case Join join when join.kind() == JoinKind.INNER -> rewriteSides(join, detours);
+          case Project project -> plan.mapInputs(rows -> rewrite(rows, detours.below(project)));
+          default -> plan.mapInputs(this::rewrite);
+        };
+    if (!(step instanceof Join join)
+        || isSearched(join, join.condition())
+        || (join.kind() == JoinKind.INNER && detours.connectSidesOf(join))) {
       return step;
     }
     for (Expr term : join.condition().conjuncts()) {
@@ -39,6 +53,18 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
       }
     }
     return join;
+  }
+
+  private Plan rewriteSides(Join join, Detours detours) {
+    BitSet searched =
+        PlanBuilder.inputs(
+            join.condition().conjuncts().stream().filter(term -> isSearched(join, term)).toList());
+    int width = PlanBuilder.width(join.left());
+    return new Join(
+        join.kind(),
+        rewrite(join.left(), detours.ofSide(0, width, searched)),
+        rewrite(join.right(), detours.ofSide(width, PlanBuilder.width(join), searched)),
+        join.condition());
   }
 
   private boolean isWorthExpanding(Join join, List<Expr> arms) {
@@ -68,11 +94,8 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
 
   private Plan pairs(Join join, Expr disjunction) {
     List<Plan> branches = new ArrayList<>();
-    List<Expr> earlier = new ArrayList<>();
-    for (Expr arm : armsOf(disjunction)) {
-      Expr on = Expr.and(PlanBuilder.concat(earlier, List.of(withArm(join, disjunction, arm))));
+    for (Expr on : conditions(join, disjunction, _ -> true)) {
       branches.add(new Join(JoinKind.INNER, join.left(), join.right(), on));
-      earlier.add(Expressions.call("is_not_true", arm));
     }
     return new Union(branches);
   }
@@ -80,8 +103,7 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
   private Plan matched(Join join, Expr disjunction) {
     List<Plan> branches = new ArrayList<>();
     Plan rest = join.left();
-    for (Expr arm : armsOf(disjunction)) {
-      Expr on = withArm(join, disjunction, arm);
+    for (Expr on : conditions(join, disjunction, arm -> readsOneSide(join, arm))) {
       branches.add(new Join(JoinKind.SEMI, rest, join.right(), on));
       rest = new Join(JoinKind.ANTI, rest, join.right(), on);
     }
@@ -90,8 +112,8 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
 
   private Plan unmatched(Join join, Expr disjunction) {
     Plan rest = join.left();
-    for (Expr arm : armsOf(disjunction)) {
-      rest = new Join(JoinKind.ANTI, rest, join.right(), withArm(join, disjunction, arm));
+    for (Expr on : conditions(join, disjunction, arm -> readsOneSide(join, arm))) {
+      rest = new Join(JoinKind.ANTI, rest, join.right(), on);
     }
     return rest;
   }
@@ -107,11 +129,29 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
   }
 
   /**
+   * Returns a condition for each arm. An arm such as {@code n = 0} may be there to keep the later
+   * ones from failing, so even a semi-join must exclude the rows of an arm that reads one side.
+   *
+   * @param excludes whether the conditions of later arms must be false for this arm's pairs
+   */
+  private List<Expr> conditions(Join join, Expr disjunction, Predicate<Expr> excludes) {
+    List<Expr> conditions = new ArrayList<>();
+    List<Expr> earlier = new ArrayList<>();
+    for (Expr arm : ((Expr.Call) disjunction).arguments()) {
+      conditions.add(withArm(join, disjunction, earlier, arm));
+      if (excludes.test(arm)) {
+        earlier.add(Expressions.call("is_not_true", arm));
+      }
+    }
+    return conditions;
+  }
+
+  /**
    * Returns the join's condition with one arm in place of the OR. A term that follows the arm's
    * search and may fail is still tested only for the pairs that the search finds.
    */
-  private Expr withArm(Join join, Expr disjunction, Expr arm) {
-    List<Expr> terms = new ArrayList<>();
+  private Expr withArm(Join join, Expr disjunction, List<Expr> earlier, Expr arm) {
+    List<Expr> terms = new ArrayList<>(earlier);
     Expr search = null;
     for (Expr term : arm.conjuncts()) {
       boolean waits = search != null && Expressions.mayFail(term) && readsOneSide(join, term);
@@ -122,10 +162,6 @@ public record DisjunctiveJoins(CardinalityEstimator estimates) {
         join.condition().conjuncts().stream()
             .map(term -> term.equals(disjunction) ? Expr.and(terms) : term)
             .toList());
-  }
-
-  private static List<Expr> armsOf(Expr disjunction) {
-    return ((Expr.Call) disjunction).arguments();
   }
 
   private boolean isSearched(Join join, Expr condition) {

@@ -18,6 +18,7 @@ import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -246,8 +247,26 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       default ->
           SpatialCondition.IMPLY_INTERSECTION.contains(function)
               ? onPlane("st_intersects", arguments)
-              : DistanceBounds.impliedBy(call).stream().toList();
+              : DistanceBounds.impliedBy(call).filter(bound -> isWorthOffering(join, bound)).stream().toList();
     };
+  }
+
+  /**
+   * A join with keys has a good plan already. A search would always win against a key of unknown
+   * selectivity, and would compare shapes whose SRIDs the keys may keep apart.
+   */
+  private boolean isWorthOffering(Join join, Expr bound) {
+    List<Expr> keys = JoinKeys.of(join).left();
+    return keys.isEmpty()
+        || (!new SridEstimator(estimates).mayDifferIn(join, bound)
+            && haveStatistics(join.left(), keys)
+            && haveStatistics(join.right(), JoinKeys.of(join).right()));
+  }
+
+  private boolean haveStatistics(Plan side, List<Expr> keys) {
+    return keys.stream()
+        .allMatch(
+            key -> key instanceof Expr.Input(int column, _) && estimates.hasMoreValues(side, column, 0));
   }
 
   /** With its shapes in one order, however they were written. */

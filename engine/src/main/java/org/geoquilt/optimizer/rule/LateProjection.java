@@ -23,6 +23,12 @@ public record LateProjection(CardinalityEstimator estimates) {
   /** The kept rows are computed on one node, so larger results stay with the workers. */
   private static final long MOST_ROWS = 20_000;
 
+  /** A task may send so much of one column. Beyond that, sending costs more than computing. */
+  private static final double MOST_BYTES = 4 << 20;
+
+  /** This is the size of a detailed polygon or a long document. */
+  private static final double BYTES_IF_UNKNOWN = 16 << 10;
+
   public Plan rewrite(Plan plan) {
     if (plan instanceof IterativeDeepening) {
       return plan;
@@ -44,7 +50,7 @@ public record LateProjection(CardinalityEstimator estimates) {
     }
     List<Expr> outputs = new ArrayList<>();
     for (Expr column : read.columns()) {
-      boolean waits = !carried.contains(column) && isCostly(column) && travelsLight(read, column);
+      boolean waits = !carried.contains(column) && isCostly(column) && travelsLight(read, column) && isSmall(read, column, sort.limit());
       outputs.add(waits ? column.substitute(each -> carry(each, carried)) : carry(column, carried));
     }
     return outputs.stream().allMatch(Expr.Input.class::isInstance)
@@ -80,6 +86,23 @@ public record LateProjection(CardinalityEstimator estimates) {
                         .summary(read.input(), shape)
                         .filter(summary -> summary.giants() == 0)
                         .isPresent());
+  }
+
+  private boolean isSmall(ProjectionChain read, Expr column, long rows) {
+    return column.inputs().stream().allMatch(each -> rows * bytes(read.input(), each) <= MOST_BYTES);
+  }
+
+  private double bytes(Plan plan, int column) {
+    Type type = plan.types().get(column);
+    boolean isKnown =
+        type.storage() != Type.Storage.OBJECT
+            || type == Type.NUMERIC
+            || estimates.bytes(plan, column) > Long.BYTES
+            || new ImpliedConditions(estimates)
+                .summary(plan, new Expr.Input(column, type))
+                .filter(summary -> summary.shapes() == 0)
+                .isPresent();
+    return isKnown ? estimates.bytes(plan, column) : BYTES_IF_UNKNOWN;
   }
 
   private boolean hasGiants(Plan plan) {
