@@ -472,3 +472,22 @@ No test file was deleted, and no test that passed at 8d7baa90 was marked `@Known
 The new programs in `faults/cases` that have an original differ from it at most in their opening comments.
 
 The first three weaker ones were then restored as the table asks, in f3f09314, 136dedc9 and a23970c9, and the same reader checked those diffs. The fourth stays.
+
+## From f2506047 to cb1d1d9b
+
+The tests that are not listed were only added to. The reader wrote none of these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ExtremeShapesTest.testOverlayGuessesAMissingHeight...` | It lost `@KnownBug`, and accepts the height 31 beside 36.67. | It is **weaker**. PostGIS gives 36.67 for this very ring, so the difference is now a stated limit and not a mended bug. To restore it, demand 36.67 again under `@KnownBug`. |
+| `faults/cases/console-density-moves-geography-to-greenwich` and `console-result-draws-a-border-beside-its-course` | They were deleted. | They are as strict. `ConsoleTest` has both borders and three more, with a bound under 1 km, and `MapTilesTest` has the density on one side of the date line, where the case accepted either. |
+| `BinaryCopyTest.testRefusesDataThatIsCutAnywhere` | It skips the three ends between rows, and a new test demands their rows. | It is **weaker** by decision, since PostgreSQL accepts those ends and pgx needs that. A file that was cut exactly between rows now loads in part without an error. |
+| Three cases `restore-frees-*` and `restore-misplaces-*` | The restore is given `--stored '*'`. | Their assertions are the same, but they now test that a verdict is obeyed, and no longer the restore's own choice. `RestoredLabelsTest.assertAsks` tests that choice, so together they are as strict. |
+| `restore-keeps-a-producers-lost-numbers` and two cases `second-restore-*` | The restore is given `--lost '*'`, and a warning no longer excuses a lost load. | They are stricter. A pattern answers only questions, so a wrong "stored" still fails them. |
+| `RestoredLabelsTest` | Four tests expect a refusal that changes nothing instead of a warning. Two lost `@KnownBug`, and give a verdict. | They are as strict or stricter, with exact questions and positions. The two former bugs are mended by asking. `testKnownProducerCatchesUpWithTheBackup` does not assert the question, but `testProducerThatStaysBehind...` does. |
+| `FileLayoutsTest.testFeatureIdIsKeptBesideAPropertyOfThatName` | Two values are 8 instead of NULL. | It is rightly changed, since it pinned the bug. |
+| `RuleConstantsTest.testAlterationBindsNoRuleButItsOwn` | It makes its unbound rule by `system.define`. | It is as strict. Its old setup is now refused. |
+| `RestoreBesideOthersTest`, `SmallDifferencesTest`, `DeclaredPlacesTest`, `VectorTilesAgainstPostgisTest` | Four tests lost `@KnownBug`, and three gained assertions or rings. | They are stricter. |
+| `StatementRightsTest` | Three new procedures replace one that is gone. | It is as strict. |
+| `faults/cases/expected-failures` | Its five cases left the list. | It is rightly changed, but CI no longer runs the three that stay in the folder. JUnit tests cover them. |
+| `LockTableTest`, `TransactionLocksTest`, `GatewayLocksTest`, `LoopbackBucket` | They follow signatures, or offer more faults. | They are as strict. |

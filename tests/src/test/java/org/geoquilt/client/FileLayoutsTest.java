@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.ValueOptions;
@@ -244,6 +245,17 @@ class FileLayoutsTest extends FileCases {
         .containsExactly("7|way/1", "8|8");
     assertThat(loaded("id int, geom geometry", ROUNDING, "id", file(features)))
         .containsExactly("7", "8");
+  }
+
+  @Test
+  @KnownBug(name = "later-load-moves-feature-ids", failsWith = "way/3")
+  void testLaterLoadPutsFeatureIdsWhereTheFirstDid() throws Exception {
+    String feature =
+        "{\"type\": \"Feature\", \"id\": \"way/%d\", \"properties\": {%s}, \"geometry\": null}";
+    loaded(null, feature.formatted(1, "\"id\": \"A7\""), "id");
+    workspace.run(workspace.request("t", file("later", feature.formatted(3, ""))));
+
+    assertThat(select("feature_id, id")).containsExactly("way/1|A7", "way/3|");
   }
 
   @Test

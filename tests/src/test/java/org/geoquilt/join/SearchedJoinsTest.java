@@ -26,13 +26,13 @@ class SearchedJoinsTest {
   private static final String NEAREST =
       "SELECT n.id FROM plot n ORDER BY n.g <-> t.a, n.id LIMIT 1";
   private static final List<String> KINDS_OF_JOIN =
-        List.of(
-            "SELECT p.id, t.id FROM plot p JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p LEFT JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p RIGHT JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT p.id, t.id FROM plot p FULL JOIN trip t ON %s ORDER BY 1, 2",
-            "SELECT id FROM trip t WHERE EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1",
-            "SELECT id FROM trip t WHERE NOT EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1");
+      List.of(
+          "SELECT p.id, t.id FROM plot p JOIN trip t ON %s ORDER BY 1, 2",
+          "SELECT p.id, t.id FROM plot p LEFT JOIN trip t ON %s ORDER BY 1, 2",
+          "SELECT p.id, t.id FROM plot p RIGHT JOIN trip t ON %s ORDER BY 1, 2",
+          "SELECT p.id, t.id FROM plot p FULL JOIN trip t ON %s ORDER BY 1, 2",
+          "SELECT id FROM trip t WHERE EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1",
+          "SELECT id FROM trip t WHERE NOT EXISTS (SELECT FROM plot p WHERE %s) ORDER BY 1");
   private static TestCluster cluster;
   private static SqlClient analyst;
 
@@ -269,7 +269,8 @@ class SearchedJoinsTest {
 
   @Test
   void testKeyOfUnknownSelectivityIsNotGivenUpForADerivedBound() throws SQLException {
-    String query = "SELECT count(*) FROM trip t JOIN trip u ON %s AND ST_Distance(t.a, u.a) * 111 < 5";
+    String query =
+        "SELECT count(*) FROM trip t JOIN trip u ON %s AND ST_Distance(t.a, u.a) * 111 < 5";
     assertThat(planOf(query.formatted("t.id = u.id + 1"))).doesNotContain("spatial join");
   }
 
@@ -294,7 +295,8 @@ class SearchedJoinsTest {
         "CREATE TABLE report AS SELECT i, repeat(md5(i::text), 250) AS body FROM generate_series(1, 2000) i");
     String query = "SELECT i, left(body, 9) FROM report ORDER BY i LIMIT 900";
     analyst.run(query);
-    List<String> bytes = analyst.run("SELECT peak_memory_bytes FROM system.queries WHERE sql = '" + query + "'");
+    List<String> bytes =
+        analyst.run("SELECT peak_memory_bytes FROM system.queries WHERE sql = '" + query + "'");
     assertThat(Long.parseLong(bytes.getFirst())).isLessThan(2_000_000L);
   }
 

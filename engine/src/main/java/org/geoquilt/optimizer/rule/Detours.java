@@ -19,13 +19,17 @@ record Detours(List<BitSet> groups) {
 
   boolean connectSidesOf(Join join) {
     int width = PlanBuilder.width(join.left());
-    return groups.stream().anyMatch(group -> !group.get(0, width).isEmpty() && group.length() > width);
+    return groups.stream()
+        .anyMatch(group -> !group.get(0, width).isEmpty() && group.length() > width);
   }
 
   Detours below(Project project) {
     return new Detours(
         groups.stream()
-            .map(group -> PlanBuilder.inputs(group.stream().mapToObj(project.expressions()::get).toList()))
+            .map(
+                group ->
+                    PlanBuilder.inputs(
+                        group.stream().mapToObj(project.expressions()::get).toList()))
             .toList());
   }
 

@@ -14,11 +14,11 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
-import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -247,7 +247,10 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
       default ->
           SpatialCondition.IMPLY_INTERSECTION.contains(function)
               ? onPlane("st_intersects", arguments)
-              : DistanceBounds.impliedBy(call).filter(bound -> isWorthOffering(join, bound)).stream().toList();
+              : DistanceBounds.impliedBy(call)
+                  .filter(bound -> isWorthOffering(join, bound))
+                  .stream()
+                  .toList();
     };
   }
 
@@ -266,7 +269,9 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
   private boolean haveStatistics(Plan side, List<Expr> keys) {
     return keys.stream()
         .allMatch(
-            key -> key instanceof Expr.Input(int column, _) && estimates.hasMoreValues(side, column, 0));
+            key ->
+                key instanceof Expr.Input(int column, _)
+                    && estimates.hasMoreValues(side, column, 0));
   }
 
   /** With its shapes in one order, however they were written. */

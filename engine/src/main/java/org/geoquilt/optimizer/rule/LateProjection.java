@@ -50,7 +50,11 @@ public record LateProjection(CardinalityEstimator estimates) {
     }
     List<Expr> outputs = new ArrayList<>();
     for (Expr column : read.columns()) {
-      boolean waits = !carried.contains(column) && isCostly(column) && travelsLight(read, column) && isSmall(read, column, sort.limit());
+      boolean waits =
+          !carried.contains(column)
+              && isCostly(column)
+              && travelsLight(read, column)
+              && isSmall(read, column, sort.limit());
       outputs.add(waits ? column.substitute(each -> carry(each, carried)) : carry(column, carried));
     }
     return outputs.stream().allMatch(Expr.Input.class::isInstance)
@@ -89,7 +93,8 @@ public record LateProjection(CardinalityEstimator estimates) {
   }
 
   private boolean isSmall(ProjectionChain read, Expr column, long rows) {
-    return column.inputs().stream().allMatch(each -> rows * bytes(read.input(), each) <= MOST_BYTES);
+    return column.inputs().stream()
+        .allMatch(each -> rows * bytes(read.input(), each) <= MOST_BYTES);
   }
 
   private double bytes(Plan plan, int column) {
