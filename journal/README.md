@@ -16,7 +16,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
-  [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md).
+  [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md), [spellings of joins](spellings-of-joins.md).
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
   [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md),
   [the namespace](namespace.md), [sequences](sequences.md), [keys and conflicts](keys-and-conflicts.md), [counters](counters.md), [moves and clones](clones.md), [versioned segments](versioned-segments.md),
