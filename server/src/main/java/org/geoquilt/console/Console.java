@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -205,6 +206,11 @@ public final class Console implements AutoCloseable {
   private static void run(ConsoleRequest request, ConsoleSession session) throws IOException {
     String sql = request.text();
     new QueryRun(session, request.stream("application/x-ndjson")).execute(sql);
+  }
+
+  /** Refuses new work, and waits so long at most for what the browsers have started. */
+  public void finish(Duration limit) {
+    sessions.finish(limit);
   }
 
   /** Stops listening, and cancels what the browsers have started. */

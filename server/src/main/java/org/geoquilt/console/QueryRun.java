@@ -2,6 +2,8 @@ package org.geoquilt.console;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
 import com.google.common.io.CountingOutputStream;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -53,6 +55,10 @@ final class QueryRun {
 
   private volatile boolean hasQueried;
   private boolean truncated;
+
+  /** Tells which statement of a script is running; null if there is only one, or none runs. */
+  private String position;
+
   private boolean hasUncommittedWrites;
   private boolean hasCommittedWrites;
 
@@ -88,8 +94,12 @@ final class QueryRun {
     int stoppable = script.stoppableQuery();
     String tag = "";
     for (int at = 0; at < commands.size(); at++) {
+      if (commands.size() > 1) {
+        position = "The error is in statement %d of %d.".formatted(at + 1, commands.size());
+      }
       tag = run(commands.get(at), at == stoppable);
     }
+    position = null;
     boolean rollsBack = session.inBlock();
     List<String> notices = new ArrayList<>(session.finish());
     if (hasCommittedWrites && (rollsBack || tag.equals("ROLLBACK"))) {
@@ -142,14 +152,11 @@ final class QueryRun {
   }
 
   private RunEvent report(SqlException error) {
-    if (!hasCommittedWrites) {
-      return RunEvent.Failure.of(error);
-    }
     String kept = "What this run had committed before the error stays stored.";
+    String hint =
+        Joiner.on('\n').skipNulls().join(error.hint(), position, hasCommittedWrites ? kept : null);
     return new RunEvent.Failure(
-        error.state().code(),
-        error.getMessage(),
-        error.hint() == null ? kept : error.hint() + "\n" + kept);
+        error.state().code(), error.getMessage(), Strings.emptyToNull(hint));
   }
 
   /** Rows beyond those that are shown are still computed, unless nothing depends on them. */

@@ -167,7 +167,9 @@ public final class Gateway {
       Optional<Certificates.ServerTls> tls,
       GatewayServices services) {
     try {
-      node.own(Console.start(address, node.options().advertised().getHost(), tls, services));
+      Console console =
+          node.own(Console.start(address, node.options().advertised().getHost(), tls, services));
+      node.finishesBy(console::finish);
     } catch (IOException failure) {
       LOG.warn("No console: cannot listen on {}; choose another --console-port", address, failure);
     }

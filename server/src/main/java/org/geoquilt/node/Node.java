@@ -10,12 +10,16 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,7 +64,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CompletableFuture<String> failure = new CompletableFuture<>();
-  private volatile Consumer<Duration> finish = _ -> {};
+  private final List<Consumer<Duration>> finishers = new CopyOnWriteArrayList<>();
   private final Monitor monitor;
   private volatile Catalog catalog;
   private final Function<Member, String> addressOf;
@@ -347,16 +351,18 @@ public final class Node implements AutoCloseable {
     return Optional.ofNullable(failure.getNow(null));
   }
 
-  /** Says how this kind of node refuses new work and waits, so long at most, for what it has. */
+  /** Says how a part of this node refuses new work and waits, so long at most, for what it has. */
   void finishesBy(Consumer<Duration> finishing) {
-    finish = finishing;
+    finishers.add(finishing);
   }
 
   /** Before a stop that was asked for: takes no more work, and waits for what is in progress. */
   public void finishWork(Duration grace) {
     if (closed.getCount() > 0) {
       directory.report(NodeStatus.STOPPING);
-      finish.accept(grace);
+      try (ExecutorService together = Executors.newVirtualThreadPerTaskExecutor()) {
+        finishers.forEach(finisher -> together.execute(() -> finisher.accept(grace)));
+      }
     }
   }
 

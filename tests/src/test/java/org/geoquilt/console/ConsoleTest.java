@@ -692,4 +692,35 @@ class ConsoleTest {
         .map(JsonNode::size)
         .containsExactly(3, 3);
   }
+
+  @Test
+  void testStoppingGatewayLetsARunningScriptEnd() throws SQLException {
+    try (TestCluster own = new TestCluster(1);
+        SqlClient holder = new SqlClient(own.connect())) {
+      holder.run("CREATE TABLE gates AS SELECT 1 AS id");
+      holder.run("BEGIN; UPDATE gates SET id = 2");
+      Function<String, CompletableFuture<HttpResponse<String>>> run =
+          sql ->
+              HTTP.sendAsync(
+                  HttpRequest.newBuilder(URI.create(SampleTables.url(own) + "api/run?" + id()))
+                      .header(OriginGuard.OWN_HEADER, "1")
+                      .header("Authorization", basic("geoquilt", TestCluster.PASSWORD))
+                      .POST(BodyPublishers.ofString(sql))
+                      .build(),
+                  BodyHandlers.ofString());
+      var script = run.apply("UPDATE gates SET id = id + 1; SELECT 'gate ' || id FROM gates");
+      String waiting = "SELECT 'waiting ' || count(*) FROM system.queries WHERE state = 'waiting'";
+      TestCluster.await(() -> run.apply(waiting).join().body().contains("waiting 1"));
+      CompletableFuture<Void> stop =
+          CompletableFuture.runAsync(
+              () -> {
+                own.gateway(1).finishWork(Duration.ofDays(1));
+                own.gateway(1).close();
+              });
+      TestCluster.await(() -> run.apply("SELECT 1").join().body().contains("is stopping"));
+      holder.run("COMMIT");
+      assertThat(script.join().body()).contains("gate 3", "Done");
+      stop.join();
+    }
+  }
 }

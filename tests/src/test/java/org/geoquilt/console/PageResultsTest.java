@@ -133,4 +133,26 @@ class PageResultsTest extends PageFixture {
     awaitIdle();
     assertThat(textOf("#status")).isEqualTo("Cancelled");
   }
+
+  @Test
+  void testErrorOfAScriptNamesItsStatement() {
+    runToEnd("SELECT 1; SELECT 1 / 0; SELECT 3");
+    assertThat(textOf("#message")).contains("division by zero", "statement 2 of 3");
+  }
+
+  @Test
+  void testPlaceBeyondTheMapsEdgeHasANotice() {
+    runToEnd("VALUES (ST_Point(10, 89, 4326)), (ST_Point(10, 84, 4326)), (ST_Point(0, -88, 4326))");
+    assertThat(textOf("#message")).contains("85 degrees", "2 rows");
+  }
+
+  @Test
+  void testRunShowsItsRowsAfterAListedQueryWasChosen() {
+    browser.click("[value=rows]");
+    browser.evaluate(
+        "import('./query.js').then((query) => query.inspect({ sql: 'SELECT 1', cpu_ms: null }))");
+    assertThat(browser.evaluate("document.querySelector('#rows').hidden").asBoolean()).isTrue();
+    runToEnd("SELECT 2");
+    assertThat(browser.evaluate("document.querySelector('#rows').hidden").asBoolean()).isFalse();
+  }
 }

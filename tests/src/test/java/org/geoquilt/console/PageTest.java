@@ -190,7 +190,8 @@ class PageTest extends PageFixture {
         "fetch('api/run?id=1', {method: 'POST', headers: {'Geoquilt-Console': 1, Authorization: sessionStorage.token}, body: 'CALL system.rebalance()'}).then(() => 0)");
     browser.awaitText("#legends", "worker-4");
     browser.awaitText("#health", "all replicas healthy");
-    browser.evaluate("document.querySelector('#queries tbody tr').click()");
+    browser.evaluate(
+        "[...document.querySelectorAll('#queries td.sql')].find((sql) => !sql.textContent.startsWith('CALL')).click()");
     browser.awaitText("#plan", "At the gateway");
   }
 }

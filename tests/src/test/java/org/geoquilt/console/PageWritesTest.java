@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TcpProxy;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
@@ -139,5 +140,37 @@ class PageWritesTest extends PageFixture {
     runToEnd("BEGIN;" + INSERT + returning);
     assertThat(execute("TABLE notes")).isEmpty();
     assertThat(textOf("#status")).startsWith("ROLLBACK");
+  }
+
+  @Test
+  void testChangeOfOwnPasswordIsConfirmedWhenItEndsTheLogin() throws SQLException {
+    execute("CREATE USER cyd PASSWORD 'cyd' IN ROLE reader");
+    openAs("cyd");
+    run("ALTER USER cyd PASSWORD 'another'");
+    browser.awaitText("#refusal", "ALTER ROLE, succeeded");
+  }
+
+  @Test
+  void testWaitingWriteNamesItsHolderAndCanBeStoppedOnAPhone() throws SQLException {
+    execute("CREATE TABLE gates AS SELECT 1 AS id");
+    openAs(ADMINISTRATOR);
+    browser.devTools(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", true));
+    try (SqlClient holder = new SqlClient(cluster.connect());
+        SqlClient waiter = new SqlClient(cluster.connect())) {
+      String pid = holder.run("SELECT pg_backend_pid()").getFirst();
+      holder.run("BEGIN; UPDATE gates SET id = 2");
+      CompletableFuture<String> end =
+          CompletableFuture.supplyAsync(() -> waiter.failure("DELETE FROM gates"));
+      browser.click("[value=cluster]");
+      browser.awaitText("#queries", "Waits for pid " + pid);
+      String right = "document.querySelector('#queries button.stop').getBoundingClientRect().right";
+      assertThat(browser.evaluate(right).asDouble()).isLessThan(360);
+      browser.evaluate("document.querySelector('#queries button.stop').click()");
+      assertThat(end.join()).isEqualTo("57014");
+    } finally {
+      browser.devTools("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
   }
 }

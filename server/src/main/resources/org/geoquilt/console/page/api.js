@@ -84,6 +84,7 @@ export const stop = async (query) => (await call("stop", { query }, "")).json();
 export async function* run(id, sql) {
   sessionStorage.setItem(UNANSWERED, id);
   try {
+    login.noteOutcome(null);
     yield* events(id, sql);
     sessionStorage.removeItem(UNANSWERED);
   } catch (error) {
@@ -104,6 +105,7 @@ async function* events(id, sql) {
     unfinished = lines.pop();
     for (const event of lines.map((line) => JSON.parse(line))) {
       if (event.event === "Failure") throw failure(event);
+      if (event.event === "Done") login.noteOutcome(event.tag);
       yield event;
       if (event.event === "Done") return;
     }

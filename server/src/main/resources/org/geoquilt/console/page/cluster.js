@@ -17,7 +17,7 @@ const LONGEST_REST_MILLIS = 30_000;
 /** After so long without an answer, the last one is no longer shown. */
 const PATIENCE_MILLIS = 10_000;
 
-const MOODS = { up: "good", finished: "good", committed: "good", down: "bad", failed: "bad", aborted: "bad" };
+const MOODS = { up: "good", finished: "good", committed: "good", down: "bad", failed: "bad", aborted: "bad", unknown: "bad" };
 
 const state = (word) => cell("", element("span", { className: `badge ${MOODS[word] ?? ""}` }, word));
 const number = (value, format) => cell("number", value === null ? "–" : format(value));
@@ -101,6 +101,13 @@ function stopButton(query) {
   return element("button", { className: "stop", value: query.id, onclick, onkeydown }, "Stop");
 }
 
+/** Names the sessions whose locks a write waits for, with their users where those are listed. */
+function waitOf(query, queries) {
+  const holders = (query.waits_for?.match(/\d+/g) ?? []).map((pid) =>
+    [`pid ${pid}`, queries.findLast((other) => other.pid === Number(pid))?.user_name].filter(Boolean).join(" of "));
+  return holders.length > 0 ? `Waits for ${holders.join(", ")}: ` : "";
+}
+
 function showQueries(queries, inspect) {
   byId("query-filter").oninput = () => showQueries(queries, inspect);
   const words = byId("query-filter").value.toLowerCase().split(/\s+/).filter(Boolean);
@@ -119,7 +126,7 @@ function showQueries(queries, inspect) {
       number(query.peak_memory_bytes, bytes),
       number(query.exchanged_bytes, bytes),
       cell("", ...(ENDED.includes(query.state) ? [] : [stopButton(query)])),
-      element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, query.sql),
+      element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, waitOf(query, queries) + query.sql),
     ], () => inspect(query)));
   // A button that is replaced between the press and the release gets no click.
   if (!byId("queries").matches(":active")) {

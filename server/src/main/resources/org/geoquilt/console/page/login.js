@@ -46,7 +46,9 @@ async function ask() {
   if (!(await revoke())) {
     byId("refusal").textContent = "The gateway has not confirmed the logout. Reload to try again.";
   } else if (sessionStorage.getItem("user") !== null) {
-    byId("refusal").textContent = "The login has ended.";
+    const changedRole = sessionStorage.getItem("outcome") === "ALTER ROLE";
+    byId("refusal").textContent = `The login has ended.${changedRole ? " Your last statement, ALTER ROLE, succeeded." : ""}`;
+    sessionStorage.removeItem("outcome");
   }
   dialog.onclose = () => dialog.showModal();
   dialog.showModal();
@@ -67,6 +69,9 @@ async function ask() {
     };
   });
 }
+
+/** Keeps the tag of the last run, since a change of one's own password ends the login before that can be read. */
+export const noteOutcome = (tag) => sessionStorage.setItem("outcome", tag ?? "");
 
 /** The value of the Authorization header. */
 export const token = sessionStorage.getItem("token") ?? (await ask());

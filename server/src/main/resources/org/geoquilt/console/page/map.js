@@ -84,6 +84,12 @@ export function extentOf(shapes) {
   return box[0] <= box[2] ? box : null;
 }
 
+/** Whether all of a shape lies nearer to a pole than the map reaches. */
+export function isPolar(shape) {
+  const [, south, , north] = extentOf([shape]) ?? [];
+  return south === MAX_LATITUDE || north === -MAX_LATITUDE;
+}
+
 export function show(extent, { duration = 0, margin = 0 } = {}) {
   if (!map || !extent) return;
   const extra = margin * Math.min(byId("map").clientWidth, byId("map").clientHeight);

@@ -13,6 +13,9 @@ const QUERY_TAG = /^(SELECT|SHOW|EXPLAIN|FETCH)/;
 let activeId = null;
 let downloadable = null;
 
+/** Whether the plan is in front only because a listed query was chosen. */
+let inspecting = false;
+
 const chooseOutput = choice(byId("outputs"), (chosen) => {
   byId("rows").hidden = chosen !== "rows";
   byId("profile").hidden = chosen !== "profile";
@@ -82,12 +85,13 @@ function progress(result, work, millis) {
 
 /** Rows are shown only once all have come, so that part of an answer is never taken for it. */
 function present(result, { truncated, downloadable: whole, notices }) {
-  const undrawn = result ? resultLayer.draw(result) : 0;
+  const { undrawn, polar } = result ? resultLayer.draw(result) : {};
   output.showRows(result);
   say("", [
     ...notices,
     truncated && `Only the first ${plural(result.rows.length, "row")} are shown.${whole ? " A download has them all." : ""}`,
     undrawn > 0 && `Not on the map, being empty, beyond longitude and latitude, or in an unknown reference system: ${plural(undrawn, "row")}.`,
+    polar > 0 && `The map ends at 85 degrees north and south, and shows what lies beyond at its edge: ${plural(polar, "row")}.`,
   ].filter(Boolean));
 }
 
@@ -97,6 +101,8 @@ export const run = (sql) =>
     let result = null;
     let work = null;
     forgetResult();
+    if (inspecting) chooseOutput("rows");
+    inspecting = false;
     report("Running");
     for await (const event of api.run(id, sql)) {
       const millis = performance.now() - started;
@@ -126,6 +132,7 @@ export const run = (sql) =>
 export const inspect = (query) =>
   exclusively(async () => {
     forgetResult();
+    inspecting ||= byId("profile").hidden;
     chooseOutput("profile");
     output.showRecordedWork(query);
     report(`A query of ${query.application_name || "another client"}, ${query.state}`);

@@ -2,7 +2,7 @@
 import { COOL, along, distinct } from "./colours.js";
 import { element, swatch } from "./dom.js";
 import { compact } from "./format.js";
-import { IS_AREA, IS_POINT, addShapes, describe, extentOf, feature, legend, rampKey, show } from "./map.js";
+import { IS_AREA, IS_POINT, addShapes, describe, extentOf, feature, isPolar, legend, rampKey, show } from "./map.js";
 
 const MAX_CATEGORIES = 8;
 const OTHER = "#77839b";
@@ -77,7 +77,7 @@ export function clear() {
   describe([]);
 }
 
-/** Draws the first spatial column, and returns how many of its values could not be drawn. */
+/** Draws the first spatial column, and counts the values that could not be drawn, or only at the map's edge. */
 export function draw({ columns, rows: all }) {
   const spatial = columns.findIndex(({ kind }) => kind === "shape");
   const placed = all.filter((row) => row[spatial]);
@@ -87,7 +87,7 @@ export function draw({ columns, rows: all }) {
   if (chosen < 0 || rows.length === 0) redraw();
   else colourBy(chosen);
   show(extentOf(drawn.features.map(({ geometry }) => geometry)));
-  return placed.length - rows.length;
+  return { undrawn: placed.length - rows.length, polar: rows.filter((row) => isPolar(row[spatial].shape)).length };
 }
 
 /** Goes to one row's shape. */
