@@ -473,7 +473,7 @@ The new programs in `faults/cases` that have an original differ from it at most 
 
 The first three weaker ones were then restored as the table asks, in f3f09314, 136dedc9 and a23970c9, and the same reader checked those diffs. The fourth stays.
 
-## From f2506047 to cb1d1d9b
+## From f2506047 to 813336b1
 
 The tests that are not listed were only added to. The reader wrote none of these changes.
 
@@ -491,3 +491,10 @@ The tests that are not listed were only added to. The reader wrote none of these
 | `StatementRightsTest` | Three new procedures replace one that is gone. | It is as strict. |
 | `faults/cases/expected-failures` | Its five cases left the list. | It is rightly changed, but CI no longer runs the three that stay in the folder. JUnit tests cover them. |
 | `LockTableTest`, `TransactionLocksTest`, `GatewayLocksTest`, `LoopbackBucket` | They follow signatures, or offer more faults. | They are as strict. |
+| `SignatureMemoryTest` | It was deleted with the signatures that it measured. | It is **weaker**. No test under `engine`'s `join` bounds the memory of the new aggregation. To restore it, run its query through that, and bound the peak by 64 bytes a point. |
+| `QueriesOnClusterTest.testPreAggregatedWindowIsPruned` and `PreAggregationTest` | They look for a partial aggregate, or for a plan that is a star, since the plan's node is gone. | They are slightly **weaker**, since neither shows that the fast path is taken. The first still demands that no tile is read. |
+| `PointClassesTest` and `GroupJoinTest`, now `StarAggregationTest` and `StarErrorsTest` | They have more keys and calls, and count the new path. | They are stricter, with the same seeds and thresholds. |
+| `OddRowsTest` | Its query for the join index takes the least pair instead of a sum. | It is as strict about the counter, whose limits are the same. |
+| `SimulationTest` and `SimulatedCommitters` | There are three committers, which are paused and deposed. Four new events must occur, and the verdict `EpochFailed` no longer, as it is gone. | They are stricter. A patient sender no longer gives up after 3 s, but impatient ones still do. |
+| `faults/densefeed/episodes.py` | It asks who the committer is, instead of naming it. | It is as strict, with the same faults and times. |
+| `EpochValidatorTest`, `LoadRecordsTest`, `MissedCommitTest`, `KeyCountTest` and three planted patches | They follow signatures and moved code. | The tests are as strict. The patches were not run again. |
