@@ -30,6 +30,7 @@ import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.scan.StoredTable;
+import org.geoquilt.scan.TracedBatches;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -160,7 +161,10 @@ public final class SpatialJoinOperator implements AutoCloseable {
 
   /** The joined rows. Closing them closes the input, but not this operator. */
   public BatchSource probeWith(BatchSource rows) {
-    BatchSource input = plan.side() instanceof JoinSide.IndexedSide ? coalesced(rows) : rows;
+    BatchSource input =
+        plan.side() instanceof JoinSide.IndexedSide
+            ? TracedBatches.afterReadingAhead(coalesced(rows), task.context.trace())
+            : rows;
     return new BatchSource() {
       private BatchSource joined = BatchSource.of(List.of());
 

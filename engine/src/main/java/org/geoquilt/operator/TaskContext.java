@@ -67,6 +67,11 @@ public interface TaskContext extends OperatorContext {
   /** Offers how much of a scan has been read, from 0 to 1, to be asked on the task's own thread. */
   default void watchScan(DoubleSupplier fractionRead) {}
 
+  /** Returns whom to tell which rows the task is working on. */
+  default WorkTrace trace() {
+    return WorkTrace.NONE;
+  }
+
   /** Counts rows that were joined in a certain way, for EXPLAIN ANALYZE. */
   default void count(String way, long rows) {}
 

@@ -2,6 +2,8 @@ package org.geoquilt.scan;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.operator.WorkTrace;
 
 /** Steps through some rows of a segment a block at a time, and selects those that pass. */
 public final class BlockCursor {
@@ -14,6 +16,8 @@ public final class BlockCursor {
   private final long[] wanted = new long[BlockRows.WORDS];
   private int block;
   private boolean whole;
+  private int tracedPartFrom;
+  private boolean endsTracedPart;
 
   public BlockCursor(SegmentScan scan, RowRanges unread, List<RowFilter> filters) {
     this.scan = scan;
@@ -30,8 +34,8 @@ public final class BlockCursor {
   public int next() {
     block = unread.first() / BlockRows.SIZE;
     int first = block * BlockRows.SIZE;
-    int end = end();
-    whole = unread.first() == first && unread.firstEnd() >= end;
+    int end = tracedEnd();
+    whole = unread.first() == first && unread.firstEnd() >= end && end == end();
     Arrays.fill(wanted, 0);
     while (!unread.isEmpty() && unread.first() < end) {
       int to = Math.min(unread.firstEnd(), end);
@@ -39,6 +43,30 @@ public final class BlockCursor {
       unread.dropBefore(to);
     }
     return block;
+  }
+
+  /** In a traced task, a small segment's block is visited several times, for a few rows each. */
+  private int tracedEnd() {
+    WorkTrace trace = scan.context.trace();
+    if (trace.equals(WorkTrace.NONE)) {
+      return end();
+    }
+    int from = unread.first();
+    int rowsInPart = Math.max(WorkTrace.LEAST_ROWS, scan.segment.rows() / trace.resolution());
+    int end = from + Math.min(rowsInPart, end() - from);
+    trace.at(
+        scan.segment, ThreadLocalRandom.current().nextInt(from, Math.min(end, unread.firstEnd())));
+    endsTracedPart = end - tracedPartFrom >= rowsInPart;
+    tracedPartFrom = endsTracedPart ? end : tracedPartFrom;
+    return end;
+  }
+
+  /**
+   * Whether a reader that gathers rows should hand them on after this block. Otherwise a trace
+   * could not tell the work for them from that for later rows.
+   */
+  public boolean endsTracedPart() {
+    return endsTracedPart;
   }
 
   private int end() {

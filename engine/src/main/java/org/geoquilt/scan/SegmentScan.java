@@ -321,6 +321,7 @@ public sealed class SegmentScan permits SecondaryScan {
       while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
         int from = unread.first();
         int to = from + Math.min(unread.firstEnd() - from, mostRows);
+        context.trace().at(segment, (from + to) >>> 1);
         int count = selectPacked(from, to);
         if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
           int passed = count;

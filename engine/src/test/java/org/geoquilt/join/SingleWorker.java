@@ -4,16 +4,19 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.pipeline.StoredTableOperators;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 
 /** A gateway and its only worker in one. Unlike a cluster's, its tables may change between runs. */
@@ -72,6 +75,23 @@ final class SingleWorker implements TaskContext {
   @Override
   public boolean takesFastPath(boolean worthwhile) {
     return fastPaths.apply(worthwhile);
+  }
+
+  /** Like a fast path that is never worthwhile, tracing must change no answer. */
+  @Override
+  public WorkTrace trace() {
+    return !takesFastPath(false)
+        ? WorkTrace.NONE
+        : new WorkTrace() {
+          @Override
+          public void at(Segment segment, int row) {
+            Objects.checkIndex(row, segment.rows());
+            long _ = segment.homeKey(row);
+          }
+
+          @Override
+          public void nowhere() {}
+        };
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Scan;
@@ -250,6 +251,7 @@ class BlockRowsTest {
                 switch (method.getName()) {
                   case "memory" -> memory;
                   case "table" -> table;
+                  case "trace" -> WorkTrace.NONE;
                   case "ranges" -> KeyRanges.ALL;
                   case "takesFastPath" -> fastPaths.apply((Boolean) arguments[0]);
                   case "checkpoint", "count" -> null;

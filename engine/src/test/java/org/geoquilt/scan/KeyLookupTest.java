@@ -22,6 +22,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.PlanBuilder;
@@ -163,6 +164,7 @@ class KeyLookupTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "memory" -> memory;
+                  case "trace" -> WorkTrace.NONE;
                   case "table" -> table;
                   case "takesFastPath" -> alwaysIndexes || (Boolean) arguments[0];
                   case "checkpoint", "count" -> null;

@@ -56,6 +56,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       case "system.undrain/1" -> control.undrain(arguments.getFirst(), checkpoint);
       case "system.throttle/1" ->
           control.throttle((long) (number("rate", arguments.getFirst()) * MEBIBYTE));
+      case "system.follow_work/1" ->
+          control.followWork((Long) TextFormat.parse(Type.BOOLEAN, arguments.getFirst()) != 0);
       case "system.expect/1" ->
           transaction.load("CALL").expect(number("factor", arguments.getFirst()));
       case "system.reserve/0" -> {
@@ -157,7 +159,8 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
               SqlState.UNDEFINED_FUNCTION,
               "procedure " + call.procedure() + " does not exist with these arguments",
               "The schema system has rebalance(), drain(worker), undrain(worker),"
-                  + " throttle(mebibytes_per_second), expect(factor), reserve(), append(source, target, ...),"
+                  + " follow_work('on' or 'off'), throttle(mebibytes_per_second),"
+                  + " expect(factor), reserve(), append(source, target, ...),"
                   + " create_snapshot(name [, as_of]), release_snapshot(name), forget_history(),"
                   + " restore_table(table, as_of [, new_name]),"
                   + " advance(table, serial), forget_labels(version) and forget_producer(name).",

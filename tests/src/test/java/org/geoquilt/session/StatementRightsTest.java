@@ -102,6 +102,7 @@ class StatementRightsTest extends RightsFixture {
       CALL system.drain('worker-1')
       CALL system.undrain('worker-1')
       CALL system.throttle(1)
+      CALL system.follow_work('off')
       CALL system.advance('ann.nests', 1)
       CALL system.forget_labels(1)
       CALL system.forget_producer('feed')

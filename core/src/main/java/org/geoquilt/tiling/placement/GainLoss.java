@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,10 +37,22 @@ final class GainLoss {
   private final List<IntSet> nodesByRegion;
   private final double[] loads;
   private final ConnectedComponents components;
-  private final double meanLoad;
+
+  /** The weight that each region would have if all were equally busy. */
+  private final double[] evenLoads;
 
   /** Starts from the given region of each node. Regions are numbered as their groups are. */
   GainLoss(AffinityGraph graph, CopyCosts copyCosts, MirrorGroups groups, int[] regionOf) {
+    this(graph, copyCosts, groups, regionOf, _ -> 1);
+  }
+
+  /** The same for groups that differ in how much work their mirrors can do. */
+  GainLoss(
+      AffinityGraph graph,
+      CopyCosts copyCosts,
+      MirrorGroups groups,
+      int[] regionOf,
+      ToDoubleFunction<List<String>> capacity) {
     this.graph = graph;
     this.copyCosts = copyCosts;
     this.groups = groups;
@@ -46,7 +60,11 @@ final class GainLoss {
     nodesByRegion = Stream.<IntSet>generate(IntAVLTreeSet::new).limit(groups.size()).toList();
     loads = new double[groups.size()];
     components = new ConnectedComponents(graph, regionOf);
-    meanLoad = graph.totalWeight() / groups.size();
+    evenLoads = new double[groups.size()];
+    Arrays.setAll(evenLoads, region -> capacity.applyAsDouble(groups.mirrors(region)));
+    double allCapacity = Arrays.stream(evenLoads).sum();
+    double totalWeight = graph.totalWeight();
+    Arrays.setAll(evenLoads, region -> totalWeight * evenLoads[region] / allCapacity);
     for (int node = 0; node < regionOf.length; node++) {
       insert(node, regionOf[node]);
     }
@@ -99,8 +117,9 @@ final class GainLoss {
     int best = taken;
     double bestAdvantage = -gain;
     for (int node : bordering(full, giver)) {
-      double load = graph.weight(node) / meanLoad;
-      if (node != taken && load(full) - load <= mostLoad && load(giver) + load <= mostLoad) {
+      if (node != taken
+          && load(full) - loadOf(node, full) <= mostLoad
+          && load(giver) + loadOf(node, giver) <= mostLoad) {
         double advantage = advantage(node, giver);
         if (advantage > bestAdvantage) {
           best = node;
@@ -138,7 +157,7 @@ final class GainLoss {
   }
 
   private double score(int node, int region, Int2DoubleMap shared) {
-    double weight = graph.weight(node) / meanLoad;
+    double weight = loadOf(node, region);
     double load = load(region) - (regionOf[node] == region ? weight : 0);
     double loadAdded = weight * (2 * load + weight) * graph.size() / loads.length / 2;
     ConnectedComponents.Growth growth = components.growth(node, region);
@@ -188,10 +207,15 @@ final class GainLoss {
 
   /** As a multiple of the mean. */
   double load(int region) {
-    return loads[region] / meanLoad;
+    return loads[region] / evenLoads[region];
+  }
+
+  /** What the node adds to the load of a region that has it. */
+  double loadOf(int node, int region) {
+    return graph.weight(node) / evenLoads[region];
   }
 
   double greatestLoad() {
-    return Arrays.stream(loads).max().orElseThrow() / meanLoad;
+    return IntStream.range(0, loads.length).mapToDouble(this::load).max().orElseThrow();
   }
 }

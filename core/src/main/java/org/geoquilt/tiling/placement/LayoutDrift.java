@@ -108,7 +108,7 @@ public enum LayoutDrift {
     return room.values().stream().allMatch(left -> left >= 0);
   }
 
-  private static double[] loadsOfRegions(Layout layout, double[] weights, MirrorGroups groups) {
+  static double[] loadsOfRegions(Layout layout, double[] weights, MirrorGroups groups) {
     Map<List<String>, Double> bySet = new LinkedHashMap<>();
     for (int tile = 0; tile < weights.length; tile++) {
       bySet.merge(layout.tiles().get(tile).replicas(), weights[tile], Double::sum);

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
@@ -26,6 +28,9 @@ import org.geoquilt.tiling.sampling.Sample;
  * and cuts each region into shards. The amended choice keeps the present shards, and moves as few
  * whole ones as it can, by the same gain and loss. It is taken unless it is much worse than the
  * fresh one.
+ *
+ * <p>The weights that all this goes by are a guess from the rows. Once queries have shown where the
+ * work really lies, {@link #follow} moves shards by that.
  */
 public final class Placement {
   public static final int REPLICAS = 3;
@@ -35,6 +40,15 @@ public final class Placement {
 
   /** The same for moving whole shards, each of which is a twelfth of a region. */
   private static final double MOST_LOAD_BY_SHARDS = 1.07;
+
+  /** The same for moving shards by measured work. */
+  private static final double MOST_LOAD_BY_WORK = 1.05;
+
+  /** Shards move by measured work only if that takes this part off the greatest load. */
+  private static final double LEAST_RELIEF = 0.04;
+
+  /** Ties must not draw shards together that are dearer than this, and were spread for it. */
+  private static final double HOT_DEARNESS = 1.5;
 
   /** An amended layout may cut this many times the tied work that a fresh one cuts. */
   private static final double MOST_CUT = 1.5;
@@ -48,7 +62,7 @@ public final class Placement {
   /** How often the shards of a region that stays too heavy are halved. */
   private static final int MOST_HALVINGS = 2;
 
-  /** Where shapes lie deep, tiles split, and the smaller ones show better just where that is. */
+  /** Where the work is great, tiles split, and the smaller ones show better just where that is. */
   private static final int ESTIMATES = 2;
 
   /**
@@ -102,7 +116,62 @@ public final class Placement {
     if (stored.weight() <= incoming.weight() / 4 || !hasShards(current)) {
       return fresh.layout;
     }
-    return placement.better(placement.amended(), fresh).layout;
+    return placement.better(placement.amended(placement::moveWhole, MOST_LOAD_BY_SHARDS), fresh)
+        .layout;
+  }
+
+  /**
+   * Moves whole shards from the regions that were measured to be busiest, and splits those that are
+   * too hot to move whole. It returns the current layout unless that helps notably.
+   *
+   * @param current a layout that has not {@linkplain LayoutDrift#PLACEMENT drifted}
+   * @param stored the rows that lie there
+   */
+  public static Layout follow(
+      Layout current, Sample stored, MeasuredWork work, Map<String, String> hosts, int minTiles) {
+    Layout tiles = current.reweighed(stored);
+    for (int round = 0; round < ESTIMATES; round++) {
+      double[] byTile = work.byTile(tiles);
+      if (Arrays.stream(byTile).sum() == 0) {
+        return current;
+      }
+      tiles = TileSplitter.cut(WorkWeights.blended(tiles, byTile), stored, hosts.size(), minTiles);
+    }
+    FailureDomains domains = new FailureDomains(hosts);
+    Placement placement =
+        new Placement(current, new MirrorGroups(current, domains), tiles, stored, stored);
+    double before = placement.byWork(placement.cutter.lasting(tiles), work, false).greatestLoad();
+    Candidate after =
+        placement.amended(shards -> placement.byWork(shards, work, true), MOST_LOAD_BY_WORK);
+    if (after.greatestLoad > (1 - LEAST_RELIEF) * before) {
+      return current;
+    }
+    Layout recorded = WorkWeights.recorded(after.layout, new MirrorGroups(after.layout, domains));
+    Layout target = TileSplitter.refined(recorded, stored, hosts.size(), minTiles);
+    // A layout that would be placed anew at once is not worth moving to.
+    return LayoutDrift.of(target, stored, hosts, minTiles) == LayoutDrift.PLACEMENT
+        ? current
+        : target;
+  }
+
+  private GainLoss byWork(List<int[]> shards, MeasuredWork work, boolean levels) {
+    List<List<String>> holders = holders(shards);
+    double[] weights = sums(shards, tile -> WorkWeights.workOf(tiles.tiles().get(tile)));
+    AffinityGraph coarse =
+        graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
+    int[] before = holders.stream().mapToInt(groups::holding).toArray();
+    GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, before, work::capacity);
+    if (levels) {
+      WorkLeveller.level(
+          coarse, regions, sums(shards, tile -> storedByTile[tile]), MOST_LOAD_BY_WORK);
+    }
+    return regions;
+  }
+
+  private static double[] sums(List<int[]> shards, IntToDoubleFunction ofTile) {
+    return shards.stream()
+        .mapToDouble(shard -> Arrays.stream(shard).mapToDouble(ofTile).sum())
+        .toArray();
   }
 
   /** Whether every tile is in a shard. Releases up to 0.2 had none. */
@@ -112,9 +181,13 @@ public final class Placement {
 
   private Candidate better(Candidate amended, Candidate fresh) {
     double tolerance = MOST_LOAD_BY_SHARDS - MOST_LOAD_BY_TILES;
+    double mostCut = MOST_CUT * fresh.cut + NEGLIGIBLE_CUT;
+    double presentCut = presentCut();
+    // Only moves by measured work cut more than that, and their islands are there on purpose.
+    mostCut = presentCut > mostCut ? presentCut + mostCut - fresh.cut : mostCut;
     boolean isGoodEnough =
         amended.layout.workers().equals(groups.domains().workers())
-            && amended.cut <= MOST_CUT * fresh.cut + NEGLIGIBLE_CUT
+            && amended.cut <= mostCut
             && amended.greatestLoad
                 <= Math.max(LayoutDrift.MOST_LOAD, fresh.greatestLoad + tolerance);
     return isGoodEnough
@@ -122,6 +195,14 @@ public final class Placement {
                 <= fresh.layout.weightCopiedFrom(current)
         ? amended
         : fresh;
+  }
+
+  private double presentCut() {
+    return cut(tiles.tiles().stream().mapToInt(tile -> groups.holding(tile.replicas())).toArray());
+  }
+
+  private double cut(int[] regionOfTile) {
+    return graph.coarsened(singleTiles()).cut(regionOfTile);
   }
 
   private Candidate fresh() {
@@ -165,19 +246,17 @@ public final class Placement {
     return List.of(byGroup);
   }
 
-  private Candidate amended() {
+  private Candidate amended(Function<List<int[]>, GainLoss> mover, double mostLoad) {
     List<int[]> shards = cutter.lasting(tiles);
-    GainLoss regions = moveWhole(shards);
-    for (int round = 0;
-        round < MOST_HALVINGS && regions.greatestLoad() > MOST_LOAD_BY_SHARDS;
-        round++) {
+    GainLoss regions = mover.apply(shards);
+    for (int round = 0; round < MOST_HALVINGS && regions.greatestLoad() > mostLoad; round++) {
       List<int[]> finer = new ArrayList<>();
       for (int shard = 0; shard < shards.size(); shard++) {
-        boolean tooHeavy = regions.load(regions.regionOf(shard)) > MOST_LOAD_BY_SHARDS;
+        boolean tooHeavy = regions.load(regions.regionOf(shard)) > mostLoad;
         finer.addAll(tooHeavy ? cutter.cut(shards.get(shard), 2) : List.of(shards.get(shard)));
       }
       shards = finer;
-      regions = moveWhole(shards);
+      regions = mover.apply(shards);
     }
     return candidate(shards, regions.assignment(), holders(shards), regions.greatestLoad());
   }
@@ -192,7 +271,12 @@ public final class Placement {
     int[] changed = RegionChanges.apply(coarse, before, groups.size(), dense);
     GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, changed);
     LoadLeveller.level(coarse, regions, MOST_LOAD_BY_SHARDS);
-    regions.reinsert(MOST_LOAD_BY_SHARDS, dense);
+    BitSet settled = (BitSet) dense.clone();
+    double[] rows = sums(shards, tile -> tiles.tiles().get(tile).rowWeight());
+    IntStream.range(0, rows.length)
+        .filter(at -> weights[at] > HOT_DEARNESS * rows[at])
+        .forEach(settled::set);
+    regions.reinsert(MOST_LOAD_BY_SHARDS, settled);
     return regions;
   }
 
@@ -215,8 +299,7 @@ public final class Placement {
             graph.coarsened(shards), groups, copyCosts(shards), regionOfShard, holders);
     int[] regionOfTile =
         Arrays.stream(graph.numbered(shards)).map(shard -> regionOfShard[shard]).toArray();
-    return new Candidate(
-        layout(shards, replicas), graph.coarsened(singleTiles()).cut(regionOfTile), greatestLoad);
+    return new Candidate(layout(shards, replicas), cut(regionOfTile), greatestLoad);
   }
 
   /** A shard keeps its id if it keeps its keys, and otherwise gets a new one. */

@@ -18,7 +18,7 @@ public final class TileCosts {
   private static final double LEAST_DEARNESS = 1.0 / 16;
 
   /** So that no worker has to store over three shares of rows for the tiles that it reads. */
-  private static final double LEAST_DEARNESS_TO_COPY = 0.5;
+  static final double LEAST_DEARNESS_TO_COPY = 0.5;
 
   private static final double MOST_DEARNESS = 256;
 

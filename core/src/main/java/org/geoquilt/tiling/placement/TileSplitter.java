@@ -78,6 +78,16 @@ final class TileSplitter {
     return weighed(cells, current, rows);
   }
 
+  /** The same, but it only splits, so no key changes its shard or its workers. */
+  static Layout refined(Layout current, Sample rows, int workers, int minTiles) {
+    Sample sample = current.workOf(rows);
+    TileSplitter splitter = new TileSplitter(sample);
+    double limit = limit(sample.weight(), workers, minTiles);
+    List<Cell> cells = new ArrayList<>();
+    current.cells().forEach(cell -> splitter.split(cell, limit, cells));
+    return weighed(cells, current, rows);
+  }
+
   private void split(Cell cell, double limit, List<Cell> leaves) {
     if (leaf(cell).divisible > limit && cell.level() < Grid.LEVELS) {
       cell.children().forEach(child -> split(child, limit, leaves));

@@ -13,6 +13,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.scan.TracedBatches;
 
 /**
  * A pipeline of joins with sideways information passing: a source of rows and the spatial joins
@@ -50,7 +51,11 @@ final class JoinPipeline implements BatchSource {
     List<SegmentScan> splits = task.segmentScans(scan);
     boolean present = joins.stream().anyMatch(join -> join.plan.atReferencePoint());
     Iterator<Batch> batches =
-        present ? PresentShapes.read(scan, splits, joins, task.context) : homeRows(scan, splits);
+        TracedBatches.of(
+            present
+                ? PresentShapes.read(scan, splits, joins, task.context)
+                : homeRows(scan, splits),
+            task.context.trace());
     return () -> batches.hasNext() ? batches.next() : null;
   }
 

@@ -97,6 +97,9 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       } else if (totals.size() >= enoughRows) {
         return totals.drain();
       }
+      if (cursor.endsTracedPart() && buffers.rows.size > 0) {
+        break;
+      }
     }
     if (buffers.rows.size > 0) {
       return drain();

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -13,6 +14,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
+import org.geoquilt.tiling.placement.MeasuredWork;
 import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.placement.UrgentRepair;
 import org.geoquilt.tiling.sampling.Sample;
@@ -39,6 +41,9 @@ final class Balancer {
 
   /** Of the rows of one worker. So few are not worth asking every worker for its weights. */
   private static final double NEGLIGIBLE = 0.001;
+
+  /** The catalog's note that is 0 while an administrator forbids moves by measured work. */
+  static final String FOLLOWS_WORK = "follow-work";
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
@@ -139,6 +144,54 @@ final class Balancer {
     long ended = nanos.getAsLong();
     nextLookAt =
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
+  }
+
+  /** Moves shards off the regions that have been hot, unless anything else is going on. */
+  void follow(HotRegions hotRegions) {
+    Optional<MeasuredWork> work = hotRegions.due(catalog.layout());
+    if (work.isEmpty() || catalog.note(FOLLOWS_WORK).orElse(1L) == 0) {
+      return;
+    }
+    Snapshot snapshot = look();
+    Layout current = snapshot.layout();
+    EligibleWorkers eligible = detector.eligibleWithinGrace(current);
+    if (!eligible.whole()
+        || !inStep(current, eligible)
+        || hotRegions.due(current).isEmpty()
+        || weights.anyAnnounced()
+        || LayoutReservation.active(catalog).isPresent()) {
+      return;
+    }
+    Layout target = current;
+    try {
+      Sample rows = weigh(snapshot);
+      int leastTiles = minTiles.getAsInt();
+      if (LayoutDrift.of(current, rows, eligible.hosts(), leastTiles) != LayoutDrift.PLACEMENT) {
+        target = Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles);
+      }
+    } finally {
+      hotRegions.begin(current, target);
+    }
+    try {
+      moveByWork(current, target, unhurried(eligible));
+    } finally {
+      hotRegions.end();
+    }
+  }
+
+  private void moveByWork(Layout current, Layout target, CopyRate rate) {
+    if (target.equals(current)) {
+      LOG.info("a region is hot, but no move would help");
+      return;
+    }
+    long started = nanos.getAsLong();
+    settled = null;
+    LOG.info(
+        "{} {}% of the rows off hot regions in {} ms",
+        mover.move(target, rate) ? "moved" : "partly moved",
+        Math.round(
+            100 * target.weightCopiedFrom(current) / Placement.REPLICAS / target.rowWeight()),
+        Duration.ofNanos(nanos.getAsLong() - started).toMillis());
   }
 
   /** Gives a second replica to the tiles that are on their last, at full speed. */

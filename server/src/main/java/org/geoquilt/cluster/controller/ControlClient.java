@@ -25,6 +25,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
@@ -59,6 +60,7 @@ public final class ControlClient implements LoadPreparation {
   /** Queries would notice the merging of a load with this many rows on each worker. */
   private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
 
+  private static final Duration HEAT_LIMIT = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int BLOCKED_ATTEMPTS = 3;
 
@@ -293,6 +295,11 @@ public final class ControlClient implements LoadPreparation {
     CopyRate.throttle(catalog, bytesPerSecond);
   }
 
+  /** Allows or forbids moves by measured work. The work is measured either way. */
+  public void followWork(boolean allowed) {
+    catalog.putNote(Balancer.FOLLOWS_WORK, allowed ? 1 : 0);
+  }
+
   private List<Member> workersBesides(String name) {
     List<Member> workers = catalog.members().workers();
     List<Member> others = workers.stream().filter(worker -> !worker.name().equals(name)).toList();
@@ -320,6 +327,19 @@ public final class ControlClient implements LoadPreparation {
             WorkerFanOut.ANSWER_LIMIT,
             worker -> routes.call(worker, SizeSurvey.METHOD, request, WorkerFanOut.ANSWER_LIMIT));
     return Longs.asList(SizeSurvey.ofOneCopy(tables.size(), answers, layout));
+  }
+
+  /** Returns the work that the controller has measured, or nothing if it does not answer. */
+  public WorkerHeat heat() {
+    try {
+      return catalog
+          .controller()
+          .map(
+              controller -> client.call(controller, WorkerHeat.ASK, new EmptyMessage(), HEAT_LIMIT))
+          .orElse(WorkerHeat.UNKNOWN);
+    } catch (RpcException _) {
+      return WorkerHeat.UNKNOWN;
+    }
   }
 
   /** What the workers hold now. Take it after the snapshot that it is to be compared with. */

@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.geoquilt.cluster.health.WorkReport;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
@@ -88,6 +89,7 @@ public final class Controller implements AutoCloseable {
   private final Candidacy candidacy;
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final ControlSettings settings;
+  private final HotRegions hotRegions = new HotRegions(System::nanoTime);
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
   private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
       CacheBuilder.newBuilder().maximumSize(MOST_REQUESTS).build();
@@ -141,7 +143,25 @@ public final class Controller implements AutoCloseable {
                 }));
     PollInterval trimming = new PollInterval(System::nanoTime);
     controller.repeat("trimmer", () -> controller.ifLeading(() -> trim(catalog, trimming)));
+    server.serve(WorkerHeat.ASK, _ -> controller.hotRegions.heat());
+    PollInterval measuring = new PollInterval(System::nanoTime);
+    controller.repeat(
+        "work survey", () -> controller.ifLeading(() -> controller.surveyWork(routes, measuring)));
     return controller;
+  }
+
+  private void surveyWork(PeerRoutes routes, PollInterval interval) {
+    List<String> workers =
+        catalog.members().workers().stream().filter(fanOut::isPresent).map(Member::name).toList();
+    if (interval.isDue(workers.size())) {
+      WorkReport.Request request = new WorkReport.Request(hotRegions.wantsTraces());
+      hotRegions.hear(
+          catalog.layout(),
+          fanOut.each(
+              workers,
+              WorkerFanOut.ANSWER_LIMIT,
+              worker -> routes.call(worker, WorkReport.ASK, request, WorkerFanOut.ANSWER_LIMIT)));
+    }
   }
 
   /** Has a worker pass on calls from and to the controller, for those who have no link. */
@@ -149,6 +169,7 @@ public final class Controller implements AutoCloseable {
     Relay.offer(server, client, WeightSurvey.METHOD);
     Relay.offer(server, client, DiskSurvey.METHOD);
     Relay.offer(server, client, SizeSurvey.METHOD);
+    Relay.offer(server, client, WorkReport.ASK);
     Relay.offer(server, client, REBALANCE);
   }
 
@@ -242,6 +263,7 @@ public final class Controller implements AutoCloseable {
               System::nanoTime);
       while (!closed && term.isHeld()) {
         attempt(reconciler::step);
+        attempt(() -> reconciler.follow(hotRegions));
         if (candidacy.resigns(catalog.members().all(), fanOut::isPresent)) {
           LOG.warn("{} resigns as the controller, since it cannot reach the workers", name);
           return;

@@ -67,6 +67,11 @@ final class Reconciler {
     balancer.watch();
   }
 
+  /** Moves shards by measured work, if that is due. */
+  void follow(HotRegions hotRegions) {
+    balancer.follow(hotRegions);
+  }
+
   void prepare(List<LoadAnnouncement> announcements) {
     mover.unshare();
     balancer.prepare(announcements);

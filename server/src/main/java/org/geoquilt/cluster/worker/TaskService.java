@@ -22,6 +22,7 @@ import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.health.WorkReport;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
 import org.geoquilt.data.codec.RecordCodec;
@@ -58,6 +59,7 @@ public final class TaskService {
   private final Dispatcher dispatcher;
   private final SegmentStore store;
   private final RimCache rims;
+  private final KeyProfiler profiler;
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
@@ -82,6 +84,7 @@ public final class TaskService {
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
     this.rims = new RimCache(store.layers(), dispatcher);
+    this.profiler = new KeyProfiler(cores);
     noteStoredBytes();
   }
 
@@ -121,6 +124,12 @@ public final class TaskService {
 
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
+    server.serve(
+        WorkReport.ASK,
+        request ->
+            new WorkReport(
+                profiler.drain(scheduler.cpuNanos(), request.traces()),
+                !slowStart.isMostlyOver(System.nanoTime())));
     server.serveDetached(Task.RUN, this::queue);
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(load(), scheduler.cpuNanos()));
   }
@@ -275,6 +284,9 @@ public final class TaskService {
     if (task.acknowledge()) {
       call.acknowledge();
     }
+    if (!warmUps.containsKey(task.query())) {
+      scope.traceTo(profiler.begin(task.ranges()));
+    }
     TaskRunner run = new TaskRunner(scope);
     TaskReply.Outcome outcome;
     Runnable unregister = scope.memory().whenPreempted(reason -> stop(scope, handle, reason));
@@ -283,6 +295,7 @@ public final class TaskService {
     } finally {
       unregister.run();
     }
+    profiler.end(scope.trace());
     handle.account();
     handle.leaveBacklog();
     if (outcome instanceof TaskReply.Complete

@@ -20,6 +20,7 @@ import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Plan;
@@ -65,6 +66,7 @@ final class WorkerScope extends QueryScope {
   private final Map<Long, TableSegments> viewsWithRims = new HashMap<>();
   private final List<DoubleSupplier> scans = new ArrayList<>();
   private final List<byte[]> unsent = new ArrayList<>();
+  private WorkTrace trace = WorkTrace.NONE;
   private long unsentBytes;
   private Snapshot snapshot;
   private long reportedCpuNanos;
@@ -232,6 +234,16 @@ final class WorkerScope extends QueryScope {
           caller.accept(reply);
           return null;
         });
+  }
+
+  /** Has the task's scans tell this trace where they are. */
+  void traceTo(WorkTrace listener) {
+    trace = listener;
+  }
+
+  @Override
+  public WorkTrace trace() {
+    return trace;
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.controller.WorkerHeat;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.cluster.health.SlowStart;
@@ -63,7 +64,7 @@ public record SystemTables(
             "workers",
             """
             name text, host text, state text, tiles int8, weight float8, bytes int8, cpu_ms float8,
-            sickness text, warming bool, draining bool
+            sickness text, warming bool, draining bool, utilisation float8, balancing text
             """,
             this::workers),
         new SystemView(
@@ -120,6 +121,8 @@ public record SystemTables(
       Map<String, Double> cpu = Maps.transformValues(statuses, status -> status.cpuNanos() / 1e6);
       Map<String, Boolean> warming =
           Maps.transformValues(statuses, status -> SlowStart.isHeld(status.load().coldNanos()));
+      WorkerHeat heat = services.control().heat();
+      Map<String, String> actions = Maps.transformValues(heat.actions(), SystemTables::word);
       return workers.stream()
           .map(
               worker ->
@@ -133,7 +136,9 @@ public record SystemTables(
                       cpu.get(worker.name()),
                       worker.sickness().orElse(null),
                       warming.get(worker.name()),
-                      worker.draining()));
+                      worker.draining(),
+                      heat.utilisations().get(worker.name()),
+                      actions.get(worker.name())));
     }
   }
 

@@ -1,0 +1,83 @@
+package org.geoquilt.tiling.placement;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.sampling.Sample;
+import org.geoquilt.tiling.sampling.WorkProfile;
+
+/**
+ * What the workers' profiles say of a layout: the work of each tile, and how much of it each worker
+ * can do. The unit of both is a core of the median speed, so that a slow machine is not taken for a
+ * dear place.
+ *
+ * <p>A worker's total is exact. Its traces only divide that total among its tiles, and what they
+ * leave open is divided by the tiles' recorded weights.
+ */
+public final class MeasuredWork {
+  /** No worker counts as more than so many times faster or slower than the median one. */
+  private static final double MOST_SPEED = 2;
+
+  /** The recorded weights count as much as traces of this many seconds do. */
+  private static final double PRIOR_SECONDS = 0.01;
+
+  private final Map<String, WorkProfile> profiles;
+  private final double medianCalibration;
+
+  /** There must be a profile of every worker that holds tiles. */
+  public MeasuredWork(Map<String, WorkProfile> profiles) {
+    this.profiles = Map.copyOf(profiles);
+    double[] calibrations =
+        profiles.values().stream()
+            .mapToDouble(WorkProfile::calibrationNanos)
+            .filter(nanos -> nanos > 0)
+            .sorted()
+            .toArray();
+    medianCalibration = calibrations.length == 0 ? 0 : calibrations[calibrations.length / 2];
+  }
+
+  private double speed(WorkProfile profile) {
+    return profile.calibrationNanos() > 0
+        ? Math.clamp(medianCalibration / profile.calibrationNanos(), 1 / MOST_SPEED, MOST_SPEED)
+        : 1;
+  }
+
+  /** Returns the work that these workers can do between them. */
+  double capacity(List<String> workers) {
+    return workers.stream().map(profiles::get).mapToDouble(one -> one.cores() * speed(one)).sum();
+  }
+
+  /** Returns the work of each tile. One without rows has none, since moving it would move none. */
+  double[] byTile(Layout layout) {
+    double[] work = new double[layout.tiles().size()];
+    layout.rangesByWorker().forEach((name, keys) -> add(profiles.get(name), keys, layout, work));
+    return work;
+  }
+
+  private void add(WorkProfile profile, KeyRanges held, Layout layout, double[] work) {
+    List<Tile> tiles = layout.touching(held).stream().filter(tile -> tile.weight() > 0).toList();
+    Sample places = profile.places();
+    double[] traced = new double[tiles.size()];
+    Arrays.setAll(
+        traced,
+        at ->
+            IntStream.range(
+                    places.firstFrom(tiles.get(at).cell().firstKey()),
+                    places.firstFrom(tiles.get(at).cell().endKey()))
+                .mapToDouble(entry -> places.weights()[entry])
+                .sum());
+    double placed = Arrays.stream(traced).sum();
+    double open = Math.max(0, profile.tracedSeconds() - placed) + PRIOR_SECONDS;
+    double weight = tiles.stream().mapToDouble(Tile::weight).sum();
+    double total = profile.utilisation() * profile.cores() * speed(profile);
+    for (int at = 0; at < traced.length; at++) {
+      Tile tile = tiles.get(at);
+      work[layout.indexOf(tile.cell().firstKey())] +=
+          total * (traced[at] + open * tile.weight() / weight) / (placed + open);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.geoquilt.tiling.sampling;
+
+import java.util.List;
+
+/**
+ * The CPU time that one worker's tasks used in some period, and where on the map they used it.
+ *
+ * @param seconds the length of the period
+ * @param cpuSeconds of all tasks
+ * @param tracedSeconds of the tasks that were traced, which are a random few
+ * @param places where the traced tasks spent their time, in seconds. It lacks the time that they
+ *     spent on no particular rows
+ * @param cores how many tasks the worker runs at once
+ * @param calibrationNanos the time that a fixed loop takes there, or 0 if that is not known
+ */
+public record WorkProfile(
+    double seconds,
+    double cpuSeconds,
+    double tracedSeconds,
+    Sample places,
+    int cores,
+    double calibrationNanos) {
+  /** A region has about 150 tiles, so this gives each several keys from each mirror. */
+  public static final int MOST_KEYS = 1024;
+
+  /** Returns the part of its cores' time that the tasks used. */
+  public double utilisation() {
+    return seconds > 0 ? cpuSeconds / seconds / cores : 0;
+  }
+
+  /** Returns an exponentially decaying sum, in which this period counts for a part of itself. */
+  public WorkProfile followedBy(WorkProfile next, double kept) {
+    double calibration = Math.max(calibrationNanos, next.calibrationNanos);
+    if (calibrationNanos > 0 && next.calibrationNanos > 0) {
+      calibration =
+          (kept * seconds * calibrationNanos + next.seconds * next.calibrationNanos)
+              / (kept * seconds + next.seconds);
+    }
+    return new WorkProfile(
+        kept * seconds + next.seconds,
+        kept * cpuSeconds + next.cpuSeconds,
+        kept * tracedSeconds + next.tracedSeconds,
+        Sample.merge(List.of(places.times(kept), next.places)).thinned(MOST_KEYS),
+        next.cores,
+        calibration);
+  }
+}

@@ -1,0 +1,101 @@
+package org.geoquilt.tiling.placement;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
+import org.geoquilt.tiling.sampling.Sample;
+import org.geoquilt.tiling.sampling.WorkProfile;
+
+/**
+ * A model of one-core workers under wide queries, each of which reads every set of replicas on its
+ * least busy worker.
+ *
+ * @param truth where the work really lies
+ * @param speeds of each worker
+ */
+public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
+  private static final int QUERIES = 300;
+
+  /** The keys that a worker's traces find in half a minute. */
+  private static final int TRACED_KEYS = 500;
+
+  /** Returns each worker's CPU time over the mean. */
+  public Map<String, Double> loads(Layout layout) {
+    Map<String, Double> cpu = new HashMap<>();
+    layout.workers().forEach(worker -> cpu.put(worker, 0.0));
+    List<ReplicaSet> sets = layout.replicaSets();
+    double[] work = sets.stream().mapToDouble(set -> within(set).weight()).toArray();
+    for (int query = 0; query < QUERIES; query++) {
+      for (int set = 0; set < work.length; set++) {
+        String idlest =
+            sets.get(set).replicas().stream()
+                .min((left, right) -> Double.compare(cpu.get(left), cpu.get(right)))
+                .orElseThrow();
+        cpu.merge(idlest, work[set] / speeds.applyAsDouble(idlest), Double::sum);
+      }
+    }
+    double mean = cpu.values().stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+    cpu.replaceAll((_, used) -> used / mean);
+    return cpu;
+  }
+
+  /** Returns the busiest worker's CPU time over the mean. */
+  public double busiest(Layout layout) {
+    return loads(layout).values().stream().mapToDouble(Double::doubleValue).max().orElseThrow();
+  }
+
+  /**
+   * Returns what the workers would report, with the chance of sampling and a twentieth of error.
+   */
+  public MeasuredWork measure(Layout layout, SplittableRandom random) {
+    Map<String, WorkProfile> profiles = new HashMap<>();
+    Map<String, Double> loads = loads(layout);
+    layout
+        .rangesByWorker()
+        .forEach(
+            (worker, keys) -> {
+              double cpu = loads.get(worker) * random.nextDouble(0.95, 1.05);
+              Sample places = draw(within(new ReplicaSet(List.of(), keys, 0)), random);
+              double calibration = random.nextDouble(0.95, 1.05) / speeds.applyAsDouble(worker);
+              profiles.put(worker, new WorkProfile(100, cpu, 1, places, 1, calibration));
+            });
+    return new MeasuredWork(profiles);
+  }
+
+  private Sample within(ReplicaSet set) {
+    int[] entries =
+        IntStream.range(0, set.keys().size())
+            .flatMap(
+                range ->
+                    IntStream.range(
+                        truth.firstFrom(set.keys().firstKey(range)),
+                        truth.firstFrom(set.keys().endKey(range))))
+            .toArray();
+    return new Sample(
+        Arrays.stream(entries).mapToLong(entry -> truth.keys()[entry]).toArray(),
+        Arrays.stream(entries).mapToDouble(entry -> truth.weights()[entry]).toArray(),
+        List.of());
+  }
+
+  private static Sample draw(Sample work, SplittableRandom random) {
+    if (work.weight() == 0) {
+      return Sample.NONE;
+    }
+    double[] sums = work.weights().clone();
+    Arrays.parallelPrefix(sums, Double::sum);
+    long[] keys =
+        random
+            .doubles(TRACED_KEYS, 0, sums[sums.length - 1])
+            .mapToLong(at -> work.keys()[Math.abs(Arrays.binarySearch(sums, at) + 1)])
+            .toArray();
+    double[] seconds = new double[TRACED_KEYS];
+    Arrays.fill(seconds, 1.0 / TRACED_KEYS);
+    return Sample.sorting(keys, seconds, List.of());
+  }
+}

@@ -1,0 +1,201 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.geoquilt.cluster.health.WorkReport;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
+import org.geoquilt.tiling.placement.MeasuredWork;
+import org.geoquilt.tiling.sampling.WorkProfile;
+
+/**
+ * Change detection by cumulative sums (CUSUM): decides from the workers' reports when a region has
+ * been too busy for long enough to be worth a move.
+ *
+ * <p>A set of replicas runs up a debt while its workers are busier than the others, and pays it off
+ * while they are not. Shards move when a debt reaches a price. So a gross imbalance is mended
+ * sooner than a slight one, and a burst or an idle cluster never. Each attempt doubles the price
+ * for a while, so traffic that wanders cannot keep the shards moving. Thread-safe. See
+ * journal/measured-work.md.
+ */
+final class HotRegions {
+  /** Replicas run up a debt above this multiple of the mean utilisation. */
+  private static final double MOST_LOAD = 1.1;
+
+  /** Below this utilisation, tasks seldom wait for each other. */
+  private static final double LEAST_UTILISATION = 0.2;
+
+  /** In seconds of each core. It is about what a move costs its workers in copies and indexes. */
+  private static final double PRICE = 8;
+
+  /** Tracing begins at this part of the price. */
+  private static final double TRACED_DEBT = 0.4;
+
+  /** An operator sees replicas as hot from this debt on. */
+  private static final double NOTABLE_DEBT = 1;
+
+  /**
+   * One dear statement or a short batch is no reason to move rows, however hot it makes a region.
+   */
+  private static final Duration LEAST_HOT = Duration.ofSeconds(90);
+
+  private static final Duration LEAST_TRACED = Duration.ofSeconds(10);
+
+  /** After a move, workers build what they derive from their new rows. That is no lasting work. */
+  private static final Duration SETTLING = Duration.ofSeconds(10);
+
+  private static final Duration HALF_LIFE_OF_PROFILES = Duration.ofSeconds(30);
+  private static final Duration HALF_LIFE_OF_ATTEMPTS = Duration.ofMinutes(10);
+
+  /** A report of a longer period comes after a gap in the controller's watch. */
+  private static final Duration LONGEST_REPORT = Duration.ofMinutes(1);
+
+  private final LongSupplier nanos;
+  private final Map<String, WorkProfile> profiles = new HashMap<>();
+  private final Map<List<String>, Double> debts = new HashMap<>();
+  private Map<String, Double> utilisations = Map.of();
+  private Map<String, ?> holdings = Map.of();
+  private Map<String, WorkerHeat.Action> underWay = Map.of();
+  private Set<String> stuck = Set.of();
+  private long heardAt;
+  private long settledAt;
+  private double tracedSeconds;
+
+  /** It rises while any replicas are hot, and falls otherwise. A move does not reset it. */
+  private double hotSeconds;
+
+  private double attempts;
+
+  HotRegions(LongSupplier nanos) {
+    this.nanos = nanos;
+    heardAt = nanos.getAsLong();
+    settledAt = heardAt;
+  }
+
+  /** Whether the workers should trace their tasks, since a move may soon be due. */
+  synchronized boolean wantsTraces() {
+    return greatestDebt() > TRACED_DEBT * price() && 3 * hotSeconds > 2.0 * LEAST_HOT.toSeconds();
+  }
+
+  /** Takes the reports that were asked for under this layout. */
+  synchronized void hear(Layout layout, Map<String, WorkReport> reports) {
+    long now = nanos.getAsLong();
+    double seconds = (now - heardAt) / 1e9;
+    heardAt = now;
+    attempts *= kept(seconds, HALF_LIFE_OF_ATTEMPTS);
+    utilisations = Map.copyOf(Maps.transformValues(reports, one -> one.profile().utilisation()));
+    if (!layout.rangesByWorker().equals(holdings) || !underWay.isEmpty()) {
+      holdings = layout.rangesByWorker();
+      settledAt = now + SETTLING.toNanos();
+    }
+    if (now - settledAt < 0 || !areTypical(layout, reports)) {
+      forget();
+      return;
+    }
+    double kept = kept(seconds, HALF_LIFE_OF_PROFILES);
+    reports.forEach(
+        (worker, report) ->
+            profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
+    tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
+    double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * utilisation(layout.workers()));
+    for (ReplicaSet set : layout.replicaSets()) {
+      double debt = debts.getOrDefault(set.replicas(), 0.0);
+      debts.put(
+          set.replicas(),
+          Math.clamp(debt + seconds * (utilisation(set.replicas()) - limit), 0, 2 * price()));
+    }
+    boolean isAnyHot =
+        debts.keySet().stream()
+            .anyMatch(set -> debts.get(set) > NOTABLE_DEBT && utilisation(set) > limit);
+    hotSeconds += isAnyHot ? seconds : -seconds;
+    hotSeconds = Math.clamp(hotSeconds, 0, 1.5 * LEAST_HOT.toSeconds());
+  }
+
+  /** The mirrors of a worker that is away or cold do its work too, which no move should follow. */
+  private static boolean areTypical(Layout layout, Map<String, WorkReport> reports) {
+    return !layout.workers().isEmpty()
+        && layout.workers().stream()
+            .map(reports::get)
+            .allMatch(
+                report ->
+                    report != null
+                        && !report.cold()
+                        && report.profile().seconds() <= (double) LONGEST_REPORT.toSeconds());
+  }
+
+  private static double kept(double seconds, Duration halfLife) {
+    return Math.pow(0.5, seconds / (double) halfLife.toSeconds());
+  }
+
+  private double utilisation(Collection<String> workers) {
+    double used = 0;
+    double cores = 0;
+    for (String worker : workers) {
+      used += utilisations.get(worker) * profiles.get(worker).cores();
+      cores += profiles.get(worker).cores();
+    }
+    return used / cores;
+  }
+
+  private double greatestDebt() {
+    return debts.values().stream().mapToDouble(Double::doubleValue).max().orElse(0);
+  }
+
+  private double price() {
+    return PRICE * Math.pow(2, attempts);
+  }
+
+  private void forget() {
+    profiles.clear();
+    debts.clear();
+    tracedSeconds = 0;
+  }
+
+  /** Returns the work under this layout if a move is due. */
+  synchronized Optional<MeasuredWork> due(Layout layout) {
+    return greatestDebt() >= price()
+            && hotSeconds >= (double) LEAST_HOT.toSeconds()
+            && tracedSeconds >= (double) LEAST_TRACED.toSeconds()
+            && layout.rangesByWorker().equals(holdings)
+        ? Optional.of(new MeasuredWork(profiles))
+        : Optional.empty();
+  }
+
+  /** Notes that the move which was due has been planned. An equal target means that none helps. */
+  synchronized void begin(Layout current, Layout target) {
+    stuck = target.equals(current) ? hotWorkers() : Set.of();
+    underWay = WorkerHeat.Action.between(current, target);
+    attempts++;
+    forget();
+  }
+
+  /** Notes that the move has ended, in whatever way. */
+  synchronized void end() {
+    underWay = Map.of();
+  }
+
+  private Set<String> hotWorkers() {
+    return debts.keySet().stream()
+        .filter(replicas -> debts.get(replicas) > NOTABLE_DEBT)
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns what an operator is shown. */
+  synchronized WorkerHeat heat() {
+    Map<String, WorkerHeat.Action> actions = new HashMap<>(underWay);
+    for (String worker : hotWorkers()) {
+      actions.put(
+          worker, stuck.contains(worker) ? WorkerHeat.Action.STUCK : WorkerHeat.Action.WATCHING);
+    }
+    return new WorkerHeat(utilisations, actions);
+  }
+}
