@@ -133,7 +133,9 @@ public final class LookupSourceFactory {
                   geometries,
                   new SubjoinRows(scan, materialized, rows -> runSubjoin(rows, indexed.filter())),
                   new SubjoinClasses(indexed, scan, subjoin, task.context),
-                  candidates -> subjoin.forEach(join -> join.reduce(geometries, 0, candidates)),
+                  candidates ->
+                      subjoin.forEach(
+                          join -> join.reduceSide(geometries, indexed.geometry(), candidates)),
                   outputs,
                   indexed.types(),
                   reserve()));

@@ -3,15 +3,19 @@ package org.geoquilt.join;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
+import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.GeometryIndex;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.join.probe.SidePages;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -101,6 +105,34 @@ final class SemiJoinReduction {
     return true;
   }
 
+  /**
+   * Reduces the live rows of a segment of shapes to those whose runs lie near a broadcast side,
+   * such as a window.
+   *
+   * @param table what is known of the shapes
+   */
+  static void reduceByBoxes(
+      FilteredSegmentIndex probes, GeometrySummary table, JoinEdge edge, LookupSource side) {
+    Segment segment = probes.scan.segment;
+    if (!side.pages().equals(SidePages.NONE) || !side.srids().accepts(segment.srids())) {
+      return;
+    }
+    // An edge on the spheroid may leave its shape's box.
+    Reach reach = edge.predicate().reach() == Reach.GEODESIC ? Reach.GEODESIC : Reach.INTERSECTION;
+    EnvelopeExpansion bulges = new EnvelopeExpansion(reach, table);
+    GeometryIndex windows = side.indexes().getFirst().geometries();
+    Box[] boxes =
+        Arrays.stream(windows.search(_ -> true))
+            .mapToObj(row -> bulges.of(windows.reach(row), 0, 0))
+            .toArray(Box[]::new);
+    long[] kept =
+        Arrays.copyOf(
+            probes.scan.table.derived(segment).giants().toLongArray(),
+            Math.ceilDiv(segment.rows(), Long.SIZE));
+    keepRunsNear(segment, boxes, kept);
+    probes.live.retainOnly(kept);
+  }
+
   private static FilteredSegmentIndex stored(SideIndex side) {
     return (FilteredSegmentIndex) side.geometries();
   }
@@ -130,7 +162,9 @@ final class SemiJoinReduction {
       if (known != null) {
         keepPairs(known, rows, block << shift);
       } else if (rows.length > 0) {
-        keepRunsNear(Arrays.stream(rows).mapToObj(side::reach).toArray(Box[]::new));
+        // Where the index has no block, the boxes decide.
+        context.checkpoint();
+        keepRunsNear(segment, Arrays.stream(rows).mapToObj(side::reach).toArray(Box[]::new), kept);
       }
     }
   }
@@ -144,9 +178,7 @@ final class SemiJoinReduction {
     }
   }
 
-  /** Where the index has no block, the boxes decide. */
-  private void keepRunsNear(Box[] boxes) {
-    context.checkpoint();
+  private static void keepRunsNear(Segment segment, Box[] boxes, long[] kept) {
     SegmentIndex.of(segment)
         .searchRuns(
             segment,

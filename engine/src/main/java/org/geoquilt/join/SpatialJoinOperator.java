@@ -9,6 +9,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.halo.HaloJoin;
@@ -38,6 +39,9 @@ import org.geoquilt.storage.Segment;
  * the edge's side by some {@link ProbeStrategy}. The side is opened when it is first needed.
  */
 public final class SpatialJoinOperator implements AutoCloseable {
+  /** Fewer rows are as quick to test as their runs are to find. */
+  private static final int LEAST_ROWS_REDUCED = 256;
+
   public final JoinEdge plan;
 
   private final JoinContext task;
@@ -137,6 +141,19 @@ public final class SpatialJoinOperator implements AutoCloseable {
         && SemiJoinReduction.suits(plan)
         && plan.probesWith(column)
         && SemiJoinReduction.reduce(probes, candidates, plan, side(), task.context);
+  }
+
+  /** Does the same for the rows of an indexed side, which a window in its subjoin reduces too. */
+  void reduceSide(FilteredSegmentIndex probes, GeometrySummary table, int candidates) {
+    if (!(plan.side() instanceof JoinSide.BroadcastSide)) {
+      reduce(probes, 0, candidates);
+    } else if (plan.needsMatch()
+        && plan.probesWith(0)
+        && plan.probe().distance() == null
+        && !probes.scan.segment.onlyPoints()
+        && task.context.takesFastPath(candidates >= LEAST_ROWS_REDUCED)) {
+      SemiJoinReduction.reduceByBoxes(probes, table, plan, side());
+    }
   }
 
   /**

@@ -32,6 +32,7 @@ import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.SemiJoinPushdown;
+import org.geoquilt.optimizer.rule.SubqueryWindows;
 import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.optimizer.rule.TruthTests;
@@ -75,7 +76,8 @@ public final class Optimizer {
     Plan guarded = GuardedOperands.apply(new DisjunctiveJoins(estimates).rewrite(late));
     Plan filtered = new ImpliedConditions(estimates).rewrite(guarded);
     Plan oneSided = new OuterJoinRewrite(estimates).rewrite(SemiJoinPushdown.apply(filtered));
-    Plan ordered = new JoinReorderer(estimates).order(ColumnPruning.apply(oneSided));
+    Plan ordered =
+        new JoinReorderer(estimates).order(SubqueryWindows.apply(ColumnPruning.apply(oneSided)));
     Plan divided =
         new HolisticRewrites(estimates, limits.gatherRows(), keyCounts::appliesTo).rewrite(ordered);
     return keyCounts.rewrite(distribute(divided, snapshot));

@@ -59,6 +59,7 @@ class ChangingTablesTest {
   private enum Detail {
     POINT_FILTER,
     SIDE_FILTER,
+    CHAIN,
     KIND,
     PREDICATE,
     KEYS,
@@ -159,7 +160,7 @@ class ChangingTablesTest {
           new Join(
               kind,
               filtered(points, Detail.POINT_FILTER),
-              filtered(areas, Detail.SIDE_FILTER),
+              chained(filtered(areas, Detail.SIDE_FILTER)),
               meets);
       List<List<Integer>> keys =
           kind.outputsRight()
@@ -171,6 +172,18 @@ class ChangingTablesTest {
           List.of(
               new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT),
               new AggregateCall("sum", List.of(N), false, -1, List.of(), Type.BIGINT)));
+    }
+
+    /** Keeps the areas that meet others, which a filter of its own selects. */
+    private Plan chained(Plan side) {
+      Expr meets =
+          call(
+              "st_intersects",
+              new Expr.Input(WIDTH + GEOMETRY, Type.GEOMETRY),
+              new Expr.Input(GEOMETRY, Type.GEOMETRY));
+      return details.getOrDefault(Detail.CHAIN, 0) < 2
+          ? side
+          : new Join(JoinKind.SEMI, side, filtered(areas, Detail.CHAIN), meets);
     }
 
     private Plan filtered(RandomTable table, Detail detail) {

@@ -26,7 +26,9 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.util.AffineTransformation;
 
 /**
@@ -91,6 +93,9 @@ class SemiJoinReductionTest {
       Expr value = new Expr.Constant(random.nextLong(5), Type.INTEGER);
       first = new Filter(first, call("<=", new Expr.Input(N, Type.INTEGER), value));
     }
+    if (random.nextInt(3) == 0) {
+      first = new Filter(first, window(random));
+    }
     if (tables.size() == 1) {
       return first;
     }
@@ -101,6 +106,18 @@ class SemiJoinReductionTest {
             new Expr.Input(GEOMETRY, Type.GEOMETRY));
     JoinKind kind = KINDS.get(random.nextInt(KINDS.size()));
     return new Join(kind, first, chain(tables.subList(1, tables.size()), random), meets);
+  }
+
+  private static Expr window(Random random) {
+    double x = random.nextInt(64) / 64.0;
+    Geometry box = new GeometryFactory().toGeometry(new Envelope(x, x + 2, 0.25, 2.5));
+    Expr area = new Expr.Constant(box, Type.GEOMETRY);
+    Expr shape = new Expr.Input(GEOMETRY, Type.GEOMETRY);
+    return switch (random.nextInt(3)) {
+      case 0 -> call("&&", shape, area);
+      case 1 -> call("st_dwithin", shape, area, new Expr.Constant(0.125, Type.DOUBLE));
+      default -> call("st_intersects", shape, area);
+    };
   }
 
   private static Plan ids(Plan rows) {

@@ -110,6 +110,26 @@ class SearchedJoinsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trip t JOIN plot p ON ST_DWithin(p.g, t.a, 0.2)",
+        "trip t LEFT JOIN plot p ON ST_Intersects(p.g, t.a)",
+        "trip t, LATERAL (" + NEAREST + ") p"
+      })
+  void testWindowFromASubqueryIsAppliedToItsScan(String from) throws SQLException {
+    String query = "SELECT t.id, p.id FROM " + from + " WHERE %s ORDER BY 1, 2";
+    String window = "ST_DWithin(t.a, (SELECT g FROM plot WHERE id = %d), 0.4)";
+    for (int id : List.of(12, -1)) {
+      assertThat(analyst.run(query.formatted(window.formatted(id))))
+          .isEqualTo(analyst.run(query.formatted(PLAIN.formatted(window.formatted(id)))))
+          .matches(rows -> rows.isEmpty() == (id < 0));
+    }
+    assertThat(planOf(query.formatted(window.formatted(12))))
+        .containsPattern(
+            "Semi spatial join on st_dwithin.*\\n( +[A-Z].*\\n)* +-> (Index s|S)can trip");
+  }
+
   /** These are true of pairs that lie far apart, or where the predicate is NULL. */
   @ParameterizedTest
   @ValueSource(

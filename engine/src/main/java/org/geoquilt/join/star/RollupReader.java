@@ -65,6 +65,9 @@ final class RollupReader {
   /** A rollup's key lists the deleted rows of its sides, so they must be few. */
   private static final int MOST_DELETED_SHAPES = 1 << 10;
 
+  /** Each shape at the head of a chain has classes of its own, so more would make too many. */
+  private static final int MOST_CHAINED_SHAPES = 1 << 13;
+
   private final Scan plan;
   private final TaskContext context;
   private final List<Integer> filteredColumns;
@@ -172,6 +175,7 @@ final class RollupReader {
       Supplier<RowRanges> joinable) {
     SegmentScan scan = input.scan();
     JoinsKey joinsKey = keyOf(input, needs);
+    boolean hasChain = input.edges().stream().anyMatch(edge -> ShapeCodes.hasSubjoin(edge.plan()));
     // Only tests take a path that is not worthwhile, and so get several chunks from few rows.
     int chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
     RowRanges atHome = scan.atHomeUnfiltered(context.ranges(), List.of());
@@ -190,7 +194,8 @@ final class RollupReader {
               chunk,
               () ->
                   new RollupBuilder(input, deleted)
-                      .build(joinable.get().within(only, chunkRows), context));
+                      .build(
+                          (hasChain ? atHome : joinable.get()).within(only, chunkRows), context));
       int[] passing = rollup == null ? null : passing(rollup.tupleValues());
       long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
       if (byClass != null) {
@@ -208,8 +213,11 @@ final class RollupReader {
     }
     for (IndexedEdge edge : joins.edges()) {
       for (IndexedSplit split : edge.splits()) {
-        if (!ShapeCodes.areStable(edge.plan(), split)
-            || countDeleted(split.shapes().scan) > MOST_DELETED_SHAPES) {
+        SegmentScan side = split.shapes().scan;
+        if (!ShapeCodes.hasOwnPairs(side)
+            || countDeleted(side) > MOST_DELETED_SHAPES
+            || (ShapeCodes.hasSubjoin(edge.plan())
+                && side.segment.ownRows() > MOST_CHAINED_SHAPES)) {
           return false;
         }
       }
@@ -275,7 +283,10 @@ final class RollupReader {
       digest
           .putInt(edge.plan().kind().ordinal())
           .putBoolean(edge.plan().residual().equals(Expr.TRUE))
-          .putBytes(codec.encode(new Project(side.scan(), side.outputs())));
+          .putBytes(
+              ShapeCodes.hasSubjoin(edge.plan())
+                  ? new byte[0]
+                  : codec.encode(new Project(side.scan(), side.outputs())));
     }
     filteredColumns.forEach(digest::putInt);
     return digest.hash();

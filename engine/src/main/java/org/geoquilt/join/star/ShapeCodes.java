@@ -16,6 +16,10 @@ import org.geoquilt.storage.Segment;
  * Dictionary encoding of one segment of a join's side, for one task. Two rows with the same code
  * give the join the same outputs. The reverse need not hold, so if the outputs have many values,
  * each row has a code of its own.
+ *
+ * <p>So has every row of a side with a subjoin, whether it is live or not. A rollup of such a side
+ * then depends on no filter of the chain and on none of its other tables, and a load of those
+ * leaves it true.
  */
 final class ShapeCodes {
   /** The code of a row that is deleted, or is known to give no output. */
@@ -32,6 +36,7 @@ final class ShapeCodes {
   final boolean anyMatchDecides;
 
   private final FilteredSegmentIndex side;
+  private final boolean hasSubjoin;
 
   /** The columns that the outputs read, whose tuples are the codes; null if no code is shared. */
   private final PackedTuples columns;
@@ -48,13 +53,16 @@ final class ShapeCodes {
     side = split.shapes();
 
     JoinSide.IndexedSide indexed = (JoinSide.IndexedSide) edge.side();
-    anyMatchDecides = !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
+    hasSubjoin = hasSubjoin(edge);
+    anyMatchDecides =
+        !hasSubjoin && !edge.kind().outputsRight() && edge.residual().equals(Expr.TRUE);
     BitSet read = new BitSet();
     indexed.outputs().forEach(output -> read.or(output.inputs()));
     List<Integer> wanted = anyMatchDecides ? List.of() : read.stream().boxed().toList();
 
     Segment segment = side.scan.segment;
-    columns = PackedTuples.of(indexed.scan(), wanted, segment, MOST_SHARED_CODES);
+    columns =
+        hasSubjoin ? null : PackedTuples.of(indexed.scan(), wanted, segment, MOST_SHARED_CODES);
     chunks =
         columns == null || columns.bound == 1
             ? null
@@ -68,18 +76,20 @@ final class ShapeCodes {
                     _ -> (long) Character.BYTES * segment.rows());
   }
 
-  /** Whether a split's codes would depend only on the edge, the segment and its deleted rows. */
-  static boolean areStable(JoinEdge edge, IndexedSplit split) {
-    SegmentScan scan = split.shapes().scan;
-    // Otherwise the join drops some of the pairs that the index has.
-    boolean hasOwnPairs =
-        scan.isAllOfItsPart || (!scan.segment.onlyPoints() && scan.speaksForItsCoverage());
-    return hasOwnPairs && ((JoinSide.IndexedSide) edge.side()).edges().isEmpty();
+  static boolean hasSubjoin(JoinEdge edge) {
+    return !((JoinSide.IndexedSide) edge.side()).edges().isEmpty();
+  }
+
+  /** Whether a join of points keeps every live pair that an index has with this split. */
+  static boolean hasOwnPairs(SegmentScan scan) {
+    return scan.isAllOfItsPart || (!scan.segment.onlyPoints() && scan.speaksForItsCoverage());
   }
 
   /** Returns {@link #DEAD}, or any other number. */
   int of(int row) {
-    return -side.live.bit(row) & (chunks != null ? sharedCodeOf(row) : columns == null ? ~row : 1);
+    return hasSubjoin
+        ? ~row
+        : -side.live.bit(row) & (chunks != null ? sharedCodeOf(row) : columns == null ? ~row : 1);
   }
 
   private int sharedCodeOf(int row) {

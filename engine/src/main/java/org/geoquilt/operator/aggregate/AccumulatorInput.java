@@ -98,7 +98,7 @@ public final class AccumulatorInput {
   }
 
   void add(Batch rows, GroupRuns runs, Accumulator accumulator) {
-    if (filter != null || !runs.areLong()) {
+    if (filter != null) {
       add(rows, runs.groupOfRow(), accumulator);
       return;
     }
@@ -109,7 +109,7 @@ public final class AccumulatorInput {
         return;
       }
     }
-    accumulator.addRuns(runs, arguments.columns());
+    runs.addTo(accumulator, arguments.columns());
   }
 
   private Batch prepare(Batch arguments) {
@@ -160,7 +160,7 @@ public final class AccumulatorInput {
         kept[at] = values[row];
         keptGroups[at] = groups[row];
       }
-      accumulator.add(keptGroups, List.of(new DoubleVector(kept)));
+      GroupRuns.of(keptGroups).addTo(accumulator, List.of(new DoubleVector(kept)));
     }
   }
 
@@ -181,10 +181,11 @@ public final class AccumulatorInput {
       return null;
     }
     int[] rows = new int[flat.size()];
+    boolean[] nulls = nulls(flat);
     int count = 0;
     for (int row = 0; row < rows.length; row++) {
       rows[count] = row;
-      count += flat.isNull(row) ? 0 : 1;
+      count += (nulls == null ? flat.isNull(row) : nulls[row]) ? 0 : 1;
     }
     return count == rows.length ? null : Arrays.copyOf(rows, count);
   }

@@ -82,11 +82,11 @@ final class FloatSum implements Accumulator {
   /** A run is summed in registers, and again row by row if two doubles could not hold it. */
   @Override
   public void addRuns(GroupRuns runs, List<Vector> arguments) {
+    double[] terms = ((DoubleVector) arguments.get(factors[0]).flat()).values();
     if (factors.length > 1) {
-      add(runs.groupOfRow(), arguments);
+      addRunsOfProducts(runs, terms, ((DoubleVector) arguments.get(factors[1]).flat()).values());
       return;
     }
-    double[] terms = ((DoubleVector) arguments.get(factors[0]).flat()).values();
     for (int run = 0; run < runs.count(); run++) {
       int group = runs.group(run);
       double sum = high[group];
@@ -105,6 +105,40 @@ final class FloatSum implements Accumulator {
       } else {
         for (int row = runs.start(run); row < runs.end(run); row++) {
           add(group, terms[row]);
+        }
+      }
+    }
+  }
+
+  /** The products and their rounding errors each have a sum in two doubles, if those hold them. */
+  private void addRunsOfProducts(GroupRuns runs, double[] first, double[] second) {
+    for (int run = 0; run < runs.count(); run++) {
+      double sum = 0;
+      double errors = 0;
+      double tails = 0;
+      double tailErrors = 0;
+      double lost = 0;
+      for (int row = runs.start(run), end = runs.end(run); row < end; row++) {
+        double product = first[row] * second[row];
+        double tail = Math.fma(first[row], second[row], -product);
+        double error = roundingError(sum, product, sum + product);
+        double tailError = roundingError(tails, tail, tails + tail);
+        lost +=
+            Math.abs(roundingError(errors, error, errors + error))
+                + Math.abs(roundingError(tailErrors, tailError, tailErrors + tailError));
+        sum += product;
+        errors += error;
+        tails += tail;
+        tailErrors += tailError;
+      }
+      int group = runs.group(run);
+      if (lost == 0) {
+        for (double part : new double[] {sum, errors, tails, tailErrors}) {
+          add(group, part);
+        }
+      } else {
+        for (int row = runs.start(run); row < runs.end(run); row++) {
+          addProduct(group, first[row], second[row]);
         }
       }
     }

@@ -2,6 +2,7 @@ package org.geoquilt.operator.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.LazyVector;
@@ -36,15 +37,32 @@ final class GroupRuns {
     this.count = count;
   }
 
-  /** Each row is a run of its own. Only {@link #groupOfRow} may be asked for. */
-  static GroupRuns ofRows(int[] groups) {
-    GroupRuns runs = new GroupRuns(null, groups, groups.length);
-    runs.groupOfRow = groups;
+  /** Finds the runs in each row's group, unless they are too short to pay. */
+  static GroupRuns of(int[] groupOfRow) {
+    IntArrayList bounds = IntArrayList.of(0);
+    for (int row = 0; row < groupOfRow.length && bounds != null; ) {
+      row = RowNumbers.runEnd(groupOfRow, row, groupOfRow.length);
+      bounds.add(row);
+      bounds = bounds.size() > TRIAL_RUNS + row / LEAST_MEAN_LENGTH ? null : bounds;
+    }
+    GroupRuns runs =
+        bounds == null
+            ? new GroupRuns(null, null, 0)
+            : new GroupRuns(
+                bounds.elements(),
+                RowNumbers.take(groupOfRow, Arrays.copyOf(bounds.elements(), bounds.size() - 1)),
+                bounds.size() - 1);
+    runs.groupOfRow = groupOfRow;
     return runs;
   }
 
-  boolean areLong() {
-    return bounds != null;
+  /** Adds the rows to an accumulator, by their runs if those were found. */
+  void addTo(Accumulator accumulator, List<Vector> arguments) {
+    if (bounds == null) {
+      accumulator.add(groupOfRow, arguments);
+    } else {
+      accumulator.addRuns(this, arguments);
+    }
   }
 
   /** The rows at which some key's dictionary id changes; null if runs would not pay. */

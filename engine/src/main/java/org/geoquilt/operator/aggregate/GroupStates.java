@@ -30,9 +30,7 @@ public final class GroupStates {
   }
 
   public void add(Batch rows, int[] groups) {
-    for (int i = 0; i < feeds.size(); i++) {
-      feeds.get(i).add(rows, groups, accumulators.get(i));
-    }
+    add(WeightedRows.of(rows), GroupRuns.of(groups));
   }
 
   void add(WeightedRows given, GroupRuns groups) {

@@ -39,7 +39,7 @@ final class GroupTable {
     values.add(
         given,
         runStarts == null
-            ? GroupRuns.ofRows(groups)
+            ? GroupRuns.of(groups)
             : new GroupRuns(
                 Ints.concat(runStarts, new int[] {keyValues.size()}), groups, groups.length));
   }

@@ -132,7 +132,7 @@ public final class PartialAggregation extends ConcatenatedSource {
     int size = given.rows().size();
     GroupStates states = new GroupStates(grouping, false, () -> {});
     states.makeRoom(size);
-    states.add(given, GroupRuns.ofRows(RowNumbers.range(0, size)));
+    states.add(given, GroupRuns.of(RowNumbers.range(0, size)));
     return states.states(0, size);
   }
 

@@ -36,6 +36,9 @@ public record HolisticRewrites(
   /** One histogram narrows at least so many values down to one. */
   private static final double NARROWING = 256;
 
+  /** Once the first pass is paid for, groups that are so many times smaller gain from it too. */
+  private static final int NARROWED_SOONER = 32;
+
   /** Below this share of a table's rows, guesses say too little to give up the one-step plan. */
   private static final double UNSELECTIVE = 0.05;
 
@@ -116,7 +119,8 @@ public record HolisticRewrites(
       return grouping;
     }
     int passes = estimates.largestTable(grouping.input()) > NARROWING * mostValues ? 2 : 1;
-    return ColumnPruning.apply(PercentileNarrowing.rewrite(grouping, calls, passes, mostValues));
+    return ColumnPruning.apply(
+        PercentileNarrowing.rewrite(grouping, calls, passes, mostValues / NARROWED_SOONER));
   }
 
   /** The positions of the calls of some kind whose argument may have more values than fit. */

@@ -10,6 +10,7 @@ import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
@@ -61,8 +62,25 @@ public final class SemiJoinPushdown {
           below(onto(project.input(), project.expressions(), semi))
               .map(input -> project.mapInputs(_ -> input));
       case Join join -> intoLeft(join, semi).or(() -> intoRight(join, semi));
+      case NearestJoin nearest -> intoProbes(nearest, semi);
       default -> Optional.empty();
     };
+  }
+
+  /** Each row finds its neighbours alone, so a row that is dropped need not search. */
+  private Optional<Plan> intoProbes(NearestJoin nearest, Join semi) {
+    return onSide(nearest.left(), 0, semi)
+        .map(moved -> below(moved).orElseGet(() -> placing.apply(moved)))
+        .map(
+            probes ->
+                new NearestJoin(
+                    nearest.kind(),
+                    probes,
+                    nearest.right(),
+                    nearest.condition(),
+                    nearest.distance(),
+                    nearest.tieBreaks(),
+                    nearest.count()));
   }
 
   private Optional<Plan> intoLeft(Join join, Join semi) {
@@ -79,10 +97,22 @@ public final class SemiJoinPushdown {
         : Optional.empty();
   }
 
+  private Optional<Plan> into(Plan side, int offset, Join passed, Join semi) {
+    return onSide(side, offset, semi)
+        .flatMap(
+            moved ->
+                below(moved)
+                    .or(
+                        () ->
+                            worthPassing.test(passed)
+                                ? Optional.of(placing.apply(moved))
+                                : Optional.empty()));
+  }
+
   /**
    * Filters one side of a join, whose columns begin at an offset, if the condition reads no other.
    */
-  private Optional<Plan> into(Plan side, int offset, Join passed, Join semi) {
+  private static Optional<Join> onSide(Plan side, int offset, Join semi) {
     int width = PlanBuilder.width(side);
     int joined = PlanBuilder.width(semi.left());
     BitSet readable = PlanBuilder.range(offset, offset + width);
@@ -93,9 +123,7 @@ public final class SemiJoinPushdown {
     Expr condition =
         semi.condition()
             .renumber(column -> column < joined ? column - offset : column - joined + width);
-    Join moved = new Join(semi.kind(), side, semi.right(), condition);
-    return below(moved)
-        .or(() -> worthPassing.test(passed) ? Optional.of(placing.apply(moved)) : Optional.empty());
+    return Optional.of(new Join(semi.kind(), side, semi.right(), condition));
   }
 
   /**
