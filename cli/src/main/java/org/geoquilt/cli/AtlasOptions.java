@@ -17,7 +17,13 @@ final class AtlasOptions {
   @Option(names = "--seed", description = "The same seed gives the same rows.")
   long seed = 1;
 
+  @Option(
+      names = "--feed-thinning",
+      description =
+          "Peak's feed has so many times fewer rows in each load. Keep it the same for all runs on one cluster.")
+  int feedThinning = 1;
+
   Atlas atlas() {
-    return new Atlas(scale, seed);
+    return new Atlas(scale, seed, feedThinning);
   }
 }

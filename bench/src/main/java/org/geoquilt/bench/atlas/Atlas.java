@@ -72,7 +72,18 @@ public final class Atlas {
   /** Where each reserve lies, by its id. A quarter of the sightings are placed by these. */
   private final Supplier<Disc[]> reserveDiscs = Suppliers.memoize(this::allReserveDiscs);
 
+  private final int feedThinning;
+
   public Atlas(double scale, long seed) {
+    this(scale, seed, 1);
+  }
+
+  /** Creates an Atlas whose {@link Feed} has so many times fewer rows in each load. */
+  public Atlas(double scale, long seed, int feedThinning) {
+    if (feedThinning < 1 || feedThinning > Feed.MOST_THINNING) {
+      throw new IllegalArgumentException("--feed-thinning must be from 1 to " + Feed.MOST_THINNING);
+    }
+    this.feedThinning = feedThinning;
     if (!(scale >= 1e-4 && scale <= 4)) {
       throw new IllegalArgumentException("the scale must be from 0.0001 to 4");
     }
@@ -81,6 +92,10 @@ public final class Atlas {
 
   SplitMix64 random(Stream stream, long index) {
     return land.random(stream, index);
+  }
+
+  public int feedThinning() {
+    return feedThinning;
   }
 
   public long seed() {

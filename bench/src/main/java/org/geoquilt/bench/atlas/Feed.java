@@ -26,13 +26,16 @@ public record Feed(Atlas atlas) {
   private static final int FEWEST_ROWS = 80;
   private static final int MOST_ROWS = 120;
 
+  /** A thinner load would lack some of its correctable rows. */
+  static final int MOST_THINNING = FEWEST_ROWS / CORRECTABLE_PER_LOAD;
+
   /** A load in one place lies within so many degrees of its centre, about 500 m. */
   private static final double PLACE_RADIUS = 0.005;
 
   /** The sightings of a load. Loads with even numbers lie in one place, the others anywhere. */
   public List<Sighting> sightings(int load) {
     SplitMix64 random = atlas.random(Land.Stream.FEED, load);
-    long count = FEWEST_ROWS + random.below(MOST_ROWS - FEWEST_ROWS + 1);
+    long count = (FEWEST_ROWS + random.below(MOST_ROWS - FEWEST_ROWS + 1)) / atlas.feedThinning();
     Sighting centre = atlas.sighting(firstId(load));
     List<Sighting> rows = new ArrayList<>();
     for (long id = centre.id(); id < centre.id() + count; id++) {
@@ -52,9 +55,9 @@ public record Feed(Atlas atlas) {
     return load % 4 < 2;
   }
 
-  /** The id of the burn that a load adds too. Four of forty have one: one of each kind of load. */
+  /** The id of the burn that a load adds too. Four of forty have one: one of each kind of load. A thinned feed keeps only some of those. */
   public OptionalLong burnId(int load) {
-    return load % 40 % 11 == 0
+    return load % 40 % 11 == 0 && new SplitMix64(load).next() % atlas.feedThinning() == 0
         ? OptionalLong.of(atlas.firstFeedId(AtlasTable.BURNS) + load)
         : OptionalLong.empty();
   }

@@ -67,7 +67,7 @@ record SampledAnswer(
   }
 
   private static String describe(Atlas atlas) {
-    return "--scale " + atlas.scale() + " --seed " + atlas.seed();
+    return "--scale " + atlas.scale() + " --seed " + atlas.seed() + " --feed-thinning " + atlas.feedThinning();
   }
 
   private static String formatNumbers(LongStream numbers) {
