@@ -2,12 +2,10 @@ package org.geoquilt.tiling.routing;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReplicaSet;
@@ -16,78 +14,89 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 
 /**
- * List scheduling: chooses the readers of one query among the mirrors of its keys.
+ * List scheduling in expected milliseconds: chooses the readers of one query among the mirrors of
+ * its keys, of which there may be any number. See journal/routing-by-milliseconds.md.
  *
- * <p>Where workers are contended, each set's keys go whole to the mirror that should finish first,
- * since every further task would only add its fixed cost. That walks no tiles. Where they are not,
- * the keys are cut among the mirrors, so that a lone query gets every core. Light work goes to as
- * few workers as can do it.
- *
- * <p>Among many regions, measured times overrule that. The slowest region decides when a query
- * ends, so only the slow ones are cut.
+ * <p>Each set's keys go to the mirror that should finish first. Another mirror gets a piece of them
+ * if that ends the query sooner by more than the further task costs other queries. So a lone query
+ * gets every worker, a busy cluster cuts only dear regions, and pieces follow the mirrors' speeds.
+ * Light work goes to as few workers as can do it.
  */
 final class MirrorAssignment {
-  /** This is the fixed cost of a task, in even shares of all keys. */
-  private static final double TASK_SHARES = 0.1;
+  /** One more task costs its worker about this much, with the efficiency that a piece loses. */
+  private static final double TASK_MILLIS = 2;
 
-  /** A mirror whose handicap is more than so many times the best one's gets no piece. */
-  private static final double MOST_HANDICAP_FOR_A_PIECE = 2;
-
-  private static final int FITTING_ROUNDS = 8;
-
-  /** Among fewer regions, cutting them all adds too few tasks to matter. */
-  private static final int MANY_REGIONS = 16;
-
-  /**
-   * Cutting a region costs the gateway two more tasks, and saves two thirds of the region's time.
-   */
+  /** A gateway needs this long for the further tasks of a cut, so no query ends sooner by cuts. */
   private static final double GATEWAY_MILLIS_FOR_A_CUT = 0.15;
 
-  /** A contended region is cut only if it takes so many times as long as the mean one. */
-  private static final double OUTLIER = 2;
+  /** Estimates are too rough for a smaller gain. A cold mirror, say, is slow to begin any piece. */
+  private static final double LEAST_GAIN = 1.0 / 8;
+
+  private static final int FITTING_ROUNDS = 8;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
   private static final class Mirror {
     final String name;
     final ReplicaLoad load;
     KeyRanges keys = KeyRanges.NONE;
-    double shares;
+    TaskEstimate task;
+
+    /** Its part of the sets whose readers have been chosen, be they cut yet or not. */
+    double plannedMillis;
 
     /** The pieces of a set are in proportion to this. */
     double appetite = 1;
 
-    double fitted;
+    double fittedMillis;
 
     Mirror(String name, ReplicaLoad load) {
       this.name = name;
       this.load = load;
     }
 
-    void take(KeyRanges more, double size) {
-      keys = keys.isEmpty() ? more : keys.union(more);
-      shares += size;
+    void take(KeyRanges more, TaskEstimate cost) {
+      keys = task == null ? more : keys.union(more);
+      task = task == null ? cost : task.and(cost);
+    }
+
+    /**
+     * Returns how much its first task of this query would delay other queries in all. In a queue
+     * whose mean length is L, a unit of work adds L(1 + L) units of waiting.
+     */
+    double priceOfTask() {
+      return plannedMillis > 0 ? 0 : TASK_MILLIS * load.crowd() * (1 + load.crowd());
     }
   }
 
   /** Keys of this size, in even shares, that any of these mirrors can read. */
-  private record Work(KeyRanges keys, double size, List<Mirror> mirrors) {
-    boolean isContended() {
-      for (Mirror mirror : mirrors) {
-        if (mirror.load.contended()) {
-          return true;
-        }
-      }
-      return false;
+  private record Work(KeyRanges keys, double size, double millisPerShare, List<Mirror> mirrors) {
+    TaskEstimate estimate(double fraction) {
+      return TaskEstimate.of(size * fraction, millisPerShare);
     }
 
-    Work withoutSlowMirrors() {
-      double best = mirrors.stream().mapToDouble(each -> each.load.handicap()).min().orElseThrow();
-      return new Work(
-          keys,
-          size,
-          mirrors.stream()
-              .filter(each -> each.load.handicap() <= MOST_HANDICAP_FOR_A_PIECE * best)
-              .toList());
+    boolean isMeasured() {
+      return Double.isFinite(millisPerShare);
+    }
+
+    double millis() {
+      return size * (isMeasured() ? millisPerShare : TaskEstimate.GUESSED_MILLIS_PER_SHARE);
+    }
+
+    /** Returns when the first so many of the mirrors would finish it together, and it alone. */
+    double finishAmong(int count) {
+      double all = millis();
+      for (Mirror mirror : mirrors.subList(0, count)) {
+        all += mirror.load.backlogMillis();
+      }
+      return all / speedOf(count);
+    }
+
+    double speedOf(int count) {
+      double speed = 0;
+      for (Mirror mirror : mirrors.subList(0, count)) {
+        speed += 1 / mirror.load.handicap();
+      }
+      return speed;
     }
 
     double fractionFor(Mirror mirror) {
@@ -115,82 +124,48 @@ final class MirrorAssignment {
   /** Adds keys that have at least one replica. */
   void add(ReplicaSet set) {
     List<Mirror> candidates = new ArrayList<>(set.replicas().size());
+    double sum = 0;
+    int measured = 0;
     for (String worker : set.replicas()) {
       candidates.add(
           mirrors.computeIfAbsent(worker, name -> new Mirror(name, terms.loads().apply(name))));
-    }
-    work.add(new Work(set.keys(), set.weight() / evenWeight, candidates));
-    weight += set.weight();
-  }
-
-  Division divide(List<Tile> stranded) {
-    boolean light = weight <= terms.compactWeight();
-    List<Work> toSpread = new ArrayList<>();
-    // The keys with the fewest choices go first, and then the heaviest.
-    work.sort(
-        Comparator.comparingInt((Work each) -> each.mirrors.size())
-            .thenComparingDouble(each -> -each.size));
-    Predicate<Work> isWorthCutting = cuttingRule();
-    for (Work each : work) {
-      if (light || each.size == 0 || !isWorthCutting.test(each)) {
-        firstToFinish(each, light).take(each.keys, each.size);
-      } else {
-        toSpread.add(each.withoutSlowMirrors());
-      }
-    }
-    fitAppetites(toSpread);
-    toSpread.forEach(this::cut);
-
-    Map<String, KeyRanges> shares = new LinkedHashMap<>();
-    Map<String, Double> sizes = new HashMap<>();
-    for (Mirror mirror : mirrors.values()) {
-      if (!mirror.keys.isEmpty()) {
-        shares.put(mirror.name, mirror.keys);
-        sizes.put(mirror.name, mirror.shares);
-      }
-    }
-    return new Division(shares, sizes, stranded);
-  }
-
-  private Predicate<Work> cuttingRule() {
-    DoubleSummaryStatistics known =
-        work.stream()
-            .mapToDouble(this::expectedMillis)
-            .filter(Double::isFinite)
-            .summaryStatistics();
-    if (known.getCount() < MANY_REGIONS) {
-      return each -> !each.isContended();
-    }
-    return each -> {
-      double millis = expectedMillis(each);
-      return millis > GATEWAY_MILLIS_FOR_A_CUT * work.size()
-          && millis > known.getMax() / each.mirrors.size()
-          && (millis > OUTLIER * known.getAverage() || !each.isContended());
-    };
-  }
-
-  /** Returns the time that one mirror would need for all of it, or NaN. */
-  private double expectedMillis(Work each) {
-    double sum = 0;
-    int measured = 0;
-    for (Mirror mirror : each.mirrors) {
-      double millis = terms.millisPerShare().applyAsDouble(mirror.name);
+      double millis = terms.millisPerShare().applyAsDouble(worker);
       if (!Double.isNaN(millis)) {
         sum += millis;
         measured++;
       }
     }
-    return each.size * sum / measured;
+    work.add(new Work(set.keys(), set.weight() / evenWeight, sum / measured, candidates));
+    weight += set.weight();
+  }
+
+  Division divide(List<Tile> stranded) {
+    // The keys with the fewest choices go first, and then the dearest.
+    work.sort(
+        Comparator.comparingInt((Work each) -> each.mirrors.size())
+            .thenComparingDouble(each -> -each.millis()));
+    if (weight <= terms.compactWeight()) {
+      work.forEach(each -> lightestFor(each).take(each.keys, each.estimate(1)));
+    } else {
+      spread();
+    }
+    Map<String, KeyRanges> shares = new LinkedHashMap<>();
+    Map<String, TaskEstimate> estimates = new HashMap<>();
+    for (Mirror mirror : mirrors.values()) {
+      if (!mirror.keys.isEmpty()) {
+        shares.put(mirror.name, mirror.keys);
+        estimates.put(mirror.name, mirror.task);
+      }
+    }
+    return new Division(shares, estimates, stranded);
   }
 
   /** Light work counts for nothing beside the cost of one more task. */
-  private static Mirror firstToFinish(Work work, boolean light) {
+  private static Mirror lightestFor(Work work) {
     Mirror best = null;
     double earliest = Double.POSITIVE_INFINITY;
     for (Mirror mirror : work.mirrors) {
-      double own =
-          (light ? 0 : mirror.shares + work.size) + (mirror.keys.isEmpty() ? TASK_SHARES : 0);
-      double end = (mirror.load.backlog() + TASK_SHARES + own) * mirror.load.handicap();
+      double end = mirror.load.finishOf(mirror.task == null ? 2 * TASK_MILLIS : TASK_MILLIS);
       if (best == null || end < earliest) {
         best = mirror;
         earliest = end;
@@ -199,14 +174,66 @@ final class MirrorAssignment {
     return best;
   }
 
-  /** Iterative proportional fitting: a worker that is in more sets takes less of each. */
-  private void fitAppetites(List<Work> toSpread) {
-    for (int round = 0; round < FITTING_ROUNDS && !toSpread.isEmpty(); round++) {
-      mirrors.values().forEach(mirror -> mirror.fitted = mirror.shares);
-      for (Work each : toSpread) {
-        each.mirrors.forEach(mirror -> mirror.fitted += each.size * each.fractionFor(mirror));
+  private void spread() {
+    double soonest = soonestEnd();
+    List<Work> toCut = new ArrayList<>();
+    for (Work each : work) {
+      keepUsefulMirrors(each, soonest);
+      if (each.mirrors.size() == 1) {
+        each.mirrors.getFirst().take(each.keys, each.estimate(1));
+      } else {
+        toCut.add(each);
       }
-      mirrors.values().forEach(mirror -> mirror.appetite /= mirror.fitted > 0 ? mirror.fitted : 1);
+    }
+    fitAppetites(toCut);
+    toCut.forEach(this::cut);
+  }
+
+  /** A query ends with its dearest set, so others need not end before. A guess says no such thing. */
+  private double soonestEnd() {
+    double soonest = 0;
+    for (Work each : work) {
+      if (!each.isMeasured()) {
+        return 0;
+      }
+      soonest = Math.max(soonest, each.millis() / each.mirrors.size());
+    }
+    return Math.max(soonest, GATEWAY_MILLIS_FOR_A_CUT * work.size());
+  }
+
+  /** Leaves the work with the mirrors that will read it, in the layout's order. */
+  private static void keepUsefulMirrors(Work work, double soonest) {
+    List<Mirror> inOrder = List.copyOf(work.mirrors);
+    work.mirrors.sort(
+        Comparator.comparingDouble(each -> each.load.finishOf(each.plannedMillis + work.millis())));
+    int count = 1;
+    double finish = work.finishAmong(count);
+    double spare = soonest - work.mirrors.getFirst().plannedMillis;
+    for (; count < work.mirrors.size() && finish > spare; count++) {
+      double sooner = work.finishAmong(count + 1);
+      if (finish - sooner <= Math.max(LEAST_GAIN * finish, work.mirrors.get(count).priceOfTask())) {
+        break;
+      }
+      finish = sooner;
+    }
+    work.mirrors.subList(count, work.mirrors.size()).clear();
+    for (Mirror mirror : work.mirrors) {
+      mirror.plannedMillis += work.millis() / mirror.load.handicap() / work.speedOf(count);
+    }
+    // A mirror then reads the same part of its region from query to query, and keeps it in cache.
+    work.mirrors.sort(Comparator.comparingInt(inOrder::indexOf));
+  }
+
+  /** Iterative proportional fitting: a worker that would finish later takes less of each set. */
+  private void fitAppetites(List<Work> toCut) {
+    for (int round = 0; round < FITTING_ROUNDS && !toCut.isEmpty(); round++) {
+      mirrors.values().forEach(each -> each.fittedMillis = each.task == null ? 0 : each.task.millis());
+      for (Work each : toCut) {
+        each.mirrors.forEach(mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
+      }
+      for (Mirror mirror : mirrors.values()) {
+        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.load.finishOf(mirror.fittedMillis) : 1;
+      }
     }
   }
 
@@ -227,7 +254,7 @@ final class MirrorAssignment {
       if (next > first) {
         KeyRanges run =
             KeyRanges.of(tiles.get(first).cell().firstKey(), tiles.get(next - 1).cell().endKey());
-        mirror.take(work.keys.intersection(run), work.size * work.fractionFor(mirror));
+        mirror.take(work.keys.intersection(run), work.estimate(work.fractionFor(mirror)));
       }
     }
   }

@@ -3,10 +3,16 @@ package org.geoquilt.tiling.routing;
 /**
  * What a caller believes of a worker when it chooses among replicas.
  *
- * @param backlog the work that waits there, in even shares of all keys
- * @param handicap how many times longer than at best its work takes, for being slow or cold
- * @param contended whether other queries want its cores, so that spreading one gains nothing
+ * @param backlogMillis the work that waits for each of its cores, as a usual worker would take
+ * @param handicap how many times longer than on a usual worker its work takes, for being slow or
+ *     cold
+ * @param crowd how many tasks have lately been waiting for each of its cores, on average
  */
-public record ReplicaLoad(double backlog, double handicap, boolean contended) {
-  public static final ReplicaLoad IDLE = new ReplicaLoad(0, 1, false);
+public record ReplicaLoad(double backlogMillis, double handicap, double crowd) {
+  public static final ReplicaLoad IDLE = new ReplicaLoad(0, 1, 0);
+
+  /** Returns when the worker should have finished so much more work, in milliseconds from now. */
+  public double finishOf(double millis) {
+    return (backlogMillis + millis) * handicap;
+  }
 }

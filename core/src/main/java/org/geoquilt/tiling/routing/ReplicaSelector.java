@@ -21,11 +21,11 @@ public final class ReplicaSelector {
    * Disjoint shares which, with the keys in the stranded tiles, add up to the ranges asked for.
    *
    * @param shares never an empty one
-   * @param sizes the work of each share, where 1 is an even share of all keys
+   * @param estimates the expected cost of each share
    * @param stranded the tiles in which some of the keys have no replica left
    */
   public record Division(
-      Map<String, KeyRanges> shares, Map<String, Double> sizes, List<Tile> stranded) {}
+      Map<String, KeyRanges> shares, Map<String, TaskEstimate> estimates, List<Tile> stranded) {}
 
   /**
    * What a caller knows beyond the layout.

@@ -28,6 +28,8 @@ class ReplicaSelectorTest {
   private static final Layout LAYOUT = Clouds.placed(Clouds.skewed(), 16);
   private static final Map<String, KeyRanges> HELD = LAYOUT.rangesByWorker();
 
+  private static final double CROWDED = 10;
+
   private static KeyRanges window(SplittableRandom random) {
     double x = random.nextDouble(10);
     double y = random.nextDouble(10);
@@ -112,28 +114,39 @@ class ReplicaSelectorTest {
   }
 
   @Test
-  void testContendedRegionGoesWholeToTheMirrorWithTheShortestBacklog() {
+  void testCrowdedRegionGoesWholeToTheMirrorWithTheShortestBacklog() {
     Set<String> least = Set.of("w0", "w4", "w8", "w9", "w13");
     Division division =
-        divideAll(worker -> new ReplicaLoad(least.contains(worker) ? 2 : 5, 1, true));
+        divideAll(worker -> new ReplicaLoad(least.contains(worker) ? 20 : 50, 1, CROWDED));
     assertThat(division.shares().keySet()).isEqualTo(least);
-    assertThat(division.sizes().values()).allMatch(size -> Math.abs(size - 3) < 0.02);
+    assertThat(division.estimates().values())
+        .allMatch(task -> Math.abs(task.shares() - 3.1) < 0.02);
   }
 
   @Test
   void testColdMirrorGetsWorkOnlyWhenTheOthersAreFarBehind() {
-    BiFunction<Double, Boolean, Set<String>> readers =
-        (backlog, contended) ->
+    BiFunction<Double, Double, Set<String>> readers =
+        (backlog, crowd) ->
             divideAll(
                     worker ->
                         worker.equals("w0")
-                            ? new ReplicaLoad(0, 4, false)
-                            : new ReplicaLoad(backlog, 1, contended))
+                            ? new ReplicaLoad(0, 4, 0)
+                            : new ReplicaLoad(backlog, 1, crowd))
                 .shares()
                 .keySet();
-    assertThat(readers.apply(0.0, false)).hasSize(14).doesNotContain("w0");
-    assertThat(readers.apply(6.0, true)).doesNotContain("w0");
-    assertThat(readers.apply(12.0, true)).contains("w0");
+    assertThat(readers.apply(0.0, 0.0)).hasSize(14).doesNotContain("w0");
+    assertThat(readers.apply(300.0, CROWDED)).doesNotContain("w0");
+    assertThat(readers.apply(600.0, CROWDED)).contains("w0");
+  }
+
+  /** A busy machine makes mirrors look a few times slower by chance. */
+  @Test
+  void testPiecesFollowTheSpeedsOfMirrors() {
+    Map<String, TaskEstimate> tasks =
+        divideAll(worker -> new ReplicaLoad(0, worker.equals("w0") ? 1 : 3, 0)).estimates();
+    assertThat(tasks).hasSize(15);
+    assertThat(tasks.get("w0").shares()).isBetween(1.85, 1.95);
+    assertThat(tasks.get("w1").shares()).isBetween(0.65, 0.75);
   }
 
   @Test
@@ -141,18 +154,23 @@ class ReplicaSelectorTest {
     Set<String> city = Set.of("w3", "w4", "w5");
     ToDoubleFunction<String> skewed = worker -> city.contains(worker) ? 100 : 5;
 
-    assertThat(readersOfMany(false, skewed)).hasSize(34).containsAll(city);
-    assertThat(readersOfMany(true, skewed)).hasSize(34).containsAll(city);
-    assertThat(readersOfMany(false, _ -> 1)).hasSize(32);
-    assertThat(readersOfMany(false, _ -> 100)).hasSize(96);
-    assertThat(readersOfMany(true, _ -> 100)).hasSize(32);
-    assertThat(readersOfMany(false, _ -> Double.NaN)).hasSize(96);
+    assertThat(readersOfMany(0, skewed)).hasSize(34).containsAll(city);
+    assertThat(readersOfMany(3, skewed)).hasSize(34).containsAll(city);
+    assertThat(readersOfMany(0, _ -> 1)).hasSize(32);
+    assertThat(readersOfMany(0, _ -> 100)).hasSize(96);
+    assertThat(readersOfMany(CROWDED, _ -> 100)).hasSize(32);
+    assertThat(readersOfMany(0, _ -> Double.NaN)).hasSize(96);
   }
 
-  private static Set<String> readersOfMany(
-      boolean contended, ToDoubleFunction<String> millisPerShare) {
+  @Test
+  void testAtHalfLoadADearQueryIsCutAndACheapOneIsNot() {
+    assertThat(readersOfMany(1, _ -> 20)).hasSize(96);
+    assertThat(readersOfMany(1, _ -> 2)).hasSize(32);
+  }
+
+  private static Set<String> readersOfMany(double crowd, ToDoubleFunction<String> millisPerShare) {
     Layout layout = mirrored(32);
-    Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, contended), 0, millisPerShare);
+    Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, crowd), 0, millisPerShare);
     return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of(), terms)
         .shares()
         .keySet();
@@ -171,13 +189,13 @@ class ReplicaSelectorTest {
     Map<String, Double> backlogs = new HashMap<>();
     MIRRORED.workers().forEach(worker -> backlogs.put(worker, 0.0));
     for (int query = 0; query < 500; query++) {
-      divideAll(worker -> new ReplicaLoad(backlogs.get(worker), 1, true))
-          .sizes()
-          .forEach((worker, size) -> backlogs.merge(worker, size, Double::sum));
+      divideAll(worker -> new ReplicaLoad(backlogs.get(worker), 1, CROWDED))
+          .estimates()
+          .forEach((worker, task) -> backlogs.merge(worker, task.millis(), Double::sum));
       backlogs.replaceAll(
           (worker, backlog) ->
-              Math.max(0, backlog - 0.555 * (1 + Integer.parseInt(worker.substring(1)) % 3)));
+              Math.max(0, backlog - 28.7 * (1 + Integer.parseInt(worker.substring(1)) % 3)));
     }
-    assertThat(backlogs.values()).allMatch(backlog -> backlog < 6);
+    assertThat(backlogs.values()).allMatch(backlog -> backlog < 2 * 155);
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
@@ -12,6 +13,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
+import org.geoquilt.tiling.routing.TaskEstimate;
 
 /**
  * Scatter-gather with task-level retries and hedged requests: the rows of one plan over some keys,
@@ -221,7 +223,7 @@ final class Dispatch implements BatchSource {
   private void accept(TaskAttempt winner) {
     result.accept(winner.rows);
     hedger.accepted(winner);
-    routing.completed(winner);
+    routing.completed(winner, template.narrow());
 
     stopRivals(winner);
   }
@@ -314,22 +316,28 @@ final class Dispatch implements BatchSource {
   }
 
   private void launch(Division division) {
-    division.shares().forEach((worker, keys) -> launch(worker, keys, division.sizes().get(worker)));
+    division.shares().forEach((worker, keys) -> launch(worker, keys, division.estimates().get(worker)));
   }
 
   private void launch(String worker, KeyRanges ranges) {
-    launch(worker, ranges, ReplicaSelector.sharesIn(scope.layout(), ranges));
+    launch(worker, ranges, TaskEstimate.guess(ReplicaSelector.sharesIn(scope.layout(), ranges)));
   }
 
-  private void launch(String worker, KeyRanges ranges, double size) {
+  private void launch(String worker, KeyRanges ranges, TaskEstimate ofKeys) {
+    TaskEstimate estimate = scope.estimate(ofKeys);
     TaskAttempt attempt =
         new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
     attempt.start(
         crashLimit.methodFor(ranges),
-        scope.task(template, ranges, size, crashLimit.hasSeenLoss(ranges)));
+        scope.task(template, ranges, estimate.millis(), crashLimit.hasSeenLoss(ranges)), estimate);
     running.add(attempt);
     meter.addTask();
     scope.throwIfCancelled();
+  }
+
+  /** Any thread may ask. */
+  boolean hasRunning(Predicate<TaskAttempt> test) {
+    return running.stream().anyMatch(attempt -> !attempt.hasEnded() && test.test(attempt));
   }
 
   /** Stops the running tasks. The scope must already be cancelled, or they would be retried. */

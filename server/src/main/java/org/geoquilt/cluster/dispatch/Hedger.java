@@ -30,6 +30,9 @@ final class Hedger {
   /** A task that has been quiet for longer than this may be stuck, and needs its rivals. */
   private static final long AT_WORK_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A mirror has room for a hedge if the attempt has waited so many times that mirror's backlog. */
+  private static final int WAITED_PER_BACKLOG = 4;
+
   private final PeerMonitor peers;
   private final HedgeBudget budget;
   private final KeyRouting routing;
@@ -167,7 +170,7 @@ final class Hedger {
     replace(overdue, timely, policy);
     Set<String> prompt =
         Sets.filter(Sets.difference(timely, workersOf(late.stream())), health::isHealthy);
-    late.forEach(attempt -> hedge(attempt, prompt, budget::tryTake));
+    late.forEach(attempt -> hedge(attempt, prompt, true, budget::tryTake));
   }
 
   /** A task that reports is at work, and as large elsewhere, unless its worker is slow or cold. */
@@ -194,12 +197,14 @@ final class Hedger {
           health.isolated().contains(attempt.worker)
               ? Sets.difference(timely, health.isolated())
               : timely;
-      if (!hedge(attempt, better, _ -> true) && !health.usable().contains(attempt.worker)) {
+      boolean isOnlyBehind =
+          health.usable().contains(attempt.worker) && !health.isolated().contains(attempt.worker);
+      if (!hedge(attempt, better, isOnlyBehind, _ -> true) && !health.usable().contains(attempt.worker)) {
         if (hung.contains(attempt.worker)) {
           leftWithHungReplica |=
-              !hedge(attempt, Sets.difference(routing.everyReplica(), hung), _ -> true);
+              !hedge(attempt, Sets.difference(routing.everyReplica(), hung), false, _ -> true);
         } else {
-          hedge(attempt, health.usable(), _ -> true);
+          hedge(attempt, health.usable(), false, _ -> true);
         }
       }
     }
@@ -217,15 +222,20 @@ final class Hedger {
   /**
    * Gives the attempt's keys to better workers as well, if they can take all of them, and says
    * whether they can. The slow one has not failed, so it remains a replica to fall back on.
+   *
+   * @param needsRoom whether its worker will answer in the end, so that a second task in a queue as
+   *     long would only add to an overload
    */
-  private boolean hedge(TaskAttempt attempt, Set<String> better, IntPredicate affordable) {
+  private boolean hedge(TaskAttempt attempt, Set<String> better, boolean needsRoom, IntPredicate affordable) {
     KeyRanges uncovered = attempt.ranges;
     for (TaskAttempt other : running) {
       if (other.ranges.intersects(uncovered) && better.contains(other.worker)) {
         uncovered = uncovered.minus(other.ranges);
       }
     }
-    Division division = routing.divideAmong(better, uncovered);
+    Set<String> takers =
+        needsRoom ? routing.withRoom(better, attempt.elapsedNanos() / WAITED_PER_BACKLOG) : better;
+    Division division = routing.divideAmong(takers, uncovered);
     boolean covered = division.stranded().isEmpty();
     if (covered && !uncovered.isEmpty() && affordable.test(division.shares().size())) {
       hasHedged = true;

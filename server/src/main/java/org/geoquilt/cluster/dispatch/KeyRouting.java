@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.dispatch;
 
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.geoquilt.tiling.routing.ReplicaLoad;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
+import org.geoquilt.tiling.routing.TaskEstimate;
 
 /**
  * Replica failover: where the keys of one dispatch may still go, given what has failed. Not
@@ -46,8 +48,13 @@ final class KeyRouting {
     costs = shared;
   }
 
-  void completed(TaskAttempt attempt) {
-    costs.add(attempt.worker, attempt.cpuMillisPerShare());
+  /** A window's cost depends so much on its place that it says nothing of its worker's pace. */
+  void completed(TaskAttempt attempt, boolean narrow) {
+    TaskEstimate estimate = attempt.estimate();
+    costs.add(attempt.worker, attempt.cpuMillis() / estimate.shares());
+    if (estimate.isMeasured() && !narrow) {
+      peers.took(attempt.worker, attempt.cpuMillis(), estimate.millis());
+    }
   }
 
   /** Divides the same keys alike from now on, however busy the workers are. */
@@ -79,12 +86,15 @@ final class KeyRouting {
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
   }
 
-  /** Among all usable mirrors, contended or not, for work that is known to be large. */
+  /** Among all usable mirrors, busy or not, for work that is known to be large. */
   Division spread(KeyRanges ranges) {
+    if (steady) {
+      return divide(ranges);
+    }
     Function<String, ReplicaLoad> loads =
         peers
             .loads(choosesFreely())
-            .andThen(load -> new ReplicaLoad(load.backlog(), load.handicap(), false));
+            .andThen(load -> new ReplicaLoad(0, load.handicap(), 0));
     return ReplicaSelector.divide(
         layout, ranges, peers.health().usable(), failed, new Terms(loads, compactWeight));
   }
@@ -92,7 +102,13 @@ final class KeyRouting {
   /** Among as few of some workers as can read the keys. */
   Division divideAmong(Set<String> workers, KeyRanges ranges) {
     return ReplicaSelector.divide(
-        layout, ranges, workers, failed, new Terms(peers.loads(false), Double.POSITIVE_INFINITY));
+        layout, ranges, workers, failed, new Terms(peers.loads(false), Double.POSITIVE_INFINITY, costs::millisPerShare));
+  }
+
+  /** Returns those of the workers that should be through their backlogs within this time. */
+  Set<String> withRoom(Set<String> workers, long nanos) {
+    Function<String, ReplicaLoad> loads = peers.loads(false);
+    return Sets.filter(workers, worker -> loads.apply(worker).finishOf(0) * 1e6 <= nanos);
   }
 
   /** The keys that are in no share of their division. */

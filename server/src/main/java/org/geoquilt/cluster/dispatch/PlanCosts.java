@@ -49,8 +49,9 @@ public final class PlanCosts {
     }
   }
 
-  OfKind of(Plan plan) {
-    return kinds.get(fingerprint(plan), _ -> new OfKind());
+  /** A window has far more fixed cost for its size, so it is of another kind than the whole map. */
+  OfKind of(Plan plan, boolean narrow) {
+    return kinds.get(Objects.hash(fingerprint(plan), narrow), _ -> new OfKind());
   }
 
   /** It leaves out most details. Two kinds that are taken for one only get a worse prediction. */

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
@@ -35,6 +36,7 @@ import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
+import org.geoquilt.tiling.routing.TaskEstimate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,9 +53,6 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   /** In points: some tens of milliseconds of work. */
   private static final double NARROW_COMPACT_WEIGHT = 4e6;
-
-  /** What any task costs, whatever its keys. */
-  private static final double LEAST_SHARES = 0.1;
 
   /** A wait for the network or the clock. */
   public interface Wait<T> {
@@ -78,6 +77,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   /** Who each share of the last {@link #divide} was for, so that it is not divided once more. */
   private final Map<KeyRanges, String> lastDivision = new HashMap<>();
+
+  private boolean ignoresLoad;
 
   protected QueryScope(Dispatcher dispatcher, Origin origin, MemoryBudget memory) {
     this.dispatcher = dispatcher;
@@ -149,8 +150,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         : dispatch(
             ranges,
             plan,
-            origin.depth == 0 && !isNarrow(ranges)
-                ? dispatch -> dispatch.start(ranges, dispatcher.costs().of(plan))
+            origin.depth == 0
+                ? dispatch -> dispatch.start(ranges, dispatcher.costs().of(plan, isNarrow(ranges)))
                 : dispatch -> dispatch.start(ranges));
   }
 
@@ -275,12 +276,25 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > 0) {
       return new KeyRouting(layout(), Double.POSITIVE_INFINITY, dispatcher.peers());
     }
-    return new KeyRouting(
+    KeyRouting routing = new KeyRouting(
         layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
+    if (ignoresLoad) {
+      routing.ignoreLoad();
+    }
+    return routing;
   }
 
-  /** The size is that of the ranges, in even shares of all keys. */
-  final Task task(TaskTemplate template, KeyRanges ranges, double size, boolean acknowledge) {
+  /** Divides keys alike in every run from now on, so that what each node uses can be compared. */
+  public final void ignoreLoad() {
+    ignoresLoad = true;
+  }
+
+  /** Returns what a task sent from here should cost, if its keys would cost so much of a query. */
+  final TaskEstimate estimate(TaskEstimate ofKeys) {
+    return origin.depth > 0 ? TaskEstimate.OF_QUESTION : ofKeys;
+  }
+
+  final Task task(TaskTemplate template, KeyRanges ranges, double expectedMillis, boolean acknowledge) {
     return new Task(
         origin.query,
         origin.principal,
@@ -292,7 +306,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         template.tables(),
         template.plan(),
         ranges,
-        LEAST_SHARES + (origin.depth > 0 ? 0 : size),
+        expectedMillis,
         acknowledge,
         origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
   }
@@ -354,6 +368,24 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (reason != null) {
       throw reason;
     }
+  }
+
+  /** Whether any task that is running passes the test. Any thread may ask. */
+  private boolean hasTask(Predicate<TaskAttempt> test) {
+    return dispatches.stream().anyMatch(dispatch -> dispatch.hasRunning(test));
+  }
+
+  /**
+   * Whether some task has replied and yet goes on. A task does so once its worker counts it as long
+   * by its CPU time, or when it has so many rows that its reader sets its pace.
+   */
+  public final boolean hasLongTask() {
+    return hasTask(TaskAttempt::hasReported);
+  }
+
+  /** Whether it waits for a worker that answers, and not for its client or through a fault. */
+  public final boolean awaitsUsableWorker() {
+    return hasTask(attempt -> dispatcher.peers().suspectNanos(attempt.worker) == 0);
   }
 
   final void forget(Dispatch dispatch) {

@@ -22,7 +22,7 @@ import org.geoquilt.rpc.RpcMethod;
  * @param depth 0 if a gateway sent it, and one more for each delegation
  * @param snapshot the version that the tables are from
  * @param tables each {@code Table} that the plan reads, by id
- * @param shares how much it adds to its worker's backlog: 1 for an even share of all keys
+ * @param expectedMillis its likely CPU time, which it adds to its worker's backlog
  * @param acknowledge whether the worker must say when it begins, so that its death counts against
  *     the task however soon it comes
  * @param unreached the workers that the query's gateway cannot reach
@@ -38,7 +38,7 @@ public record Task(
     Map<Long, byte[]> tables,
     byte[] plan,
     KeyRanges ranges,
-    double shares,
+    double expectedMillis,
     boolean acknowledge,
     Set<String> unreached)
     implements HasAttachments<Task> {
@@ -78,7 +78,7 @@ public record Task(
         others,
         next.next(),
         ranges,
-        shares,
+        expectedMillis,
         acknowledge,
         unreached);
   }

@@ -11,6 +11,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.OutgoingCall;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.tiling.routing.TaskEstimate;
 
 /**
  * One task sent to one worker. Its rows are buffered until it is too far ahead of their reader, and
@@ -38,7 +39,7 @@ final class TaskAttempt implements AutoCloseable {
   private final long started = System.nanoTime();
   private final AtomicInteger arrivals = new AtomicInteger();
   private final AtomicBoolean outstanding = new AtomicBoolean();
-  private double shares;
+  private TaskEstimate estimate;
   private boolean mustAcknowledge;
   private long cpuNanos;
 
@@ -76,10 +77,10 @@ final class TaskAttempt implements AutoCloseable {
   }
 
   /** Sends the task. Whatever happens, the attempt then ends. */
-  void start(RpcMethod.ServerStreaming<Task, TaskReply> method, Task task) {
+  void start(RpcMethod.ServerStreaming<Task, TaskReply> method, Task task, TaskEstimate expected) {
     mustAcknowledge = task.acknowledge();
-    shares = task.shares();
-    scope.dispatcher().peers().sent(worker, shares);
+    estimate = expected;
+    scope.dispatcher().peers().sent(worker, estimate.millis());
     outstanding.set(true);
     try {
       call = scope.dispatcher().rpc().open(worker, method, task, this::arrived);
@@ -122,7 +123,7 @@ final class TaskAttempt implements AutoCloseable {
 
   private void leaveBacklog() {
     if (outstanding.getAndSet(false)) {
-      scope.dispatcher().peers().ended(worker, shares);
+      scope.dispatcher().peers().ended(worker, estimate.millis());
     }
   }
 
@@ -148,9 +149,13 @@ final class TaskAttempt implements AutoCloseable {
     return lastArrival - started;
   }
 
-  /** Returns its worker's CPU time for an even share of all keys, once its outcome is known. */
-  double cpuMillisPerShare() {
-    return cpuNanos / 1e6 / shares;
+  TaskEstimate estimate() {
+    return estimate;
+  }
+
+  /** Returns its own worker's CPU time, once its outcome is known. */
+  double cpuMillis() {
+    return cpuNanos / 1e6;
   }
 
   /** Whether it has sent one reply and then ended, as nearly every task that succeeds does. */

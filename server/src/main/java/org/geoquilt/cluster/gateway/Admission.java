@@ -30,8 +30,8 @@ public final class Admission {
 
   Admission(int mostRunning, Ticker clock) {
     this.clock = clock;
-    narrowQueries = new AdmissionQueue(mostRunning);
-    wideQueries = new AdmissionQueue(mostRunning);
+    narrowQueries = new AdmissionQueue(mostRunning, clock.read());
+    wideQueries = new AdmissionQueue(mostRunning, clock.read());
   }
 
   /**

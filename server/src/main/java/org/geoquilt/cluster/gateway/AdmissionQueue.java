@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.gateway;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +24,10 @@ final class AdmissionQueue {
   /** So many short queries keep the workers busy. More would only compete for their memory. */
   static final int PLACES = 32;
 
-  /** A query that has run this long frees its place, so that long ones hold up no short ones. */
+  /**
+   * A query keeps its place while it waits for short tasks, however long their queues are, or a
+   * slow cluster would admit more. One that does anything else gives it up after this time.
+   */
   static final Duration PLACE_LEASE = Duration.ofSeconds(2);
 
   /** A new query that would likely wait longer is refused. This leaves it 10 s of its 90 to run. */
@@ -31,6 +35,9 @@ final class AdmissionQueue {
 
   /** A shorter wait may be a passing stall, and says too little about a queue's pace. */
   private static final Duration LEAST_EVIDENCE = Duration.ofSeconds(10);
+
+  /** The tasks of all places are looked at no more often than this, since they are many. */
+  private static final Duration REVIEW_PAUSE = Duration.ofMillis(20);
 
   /** While memory is tight, a user with so many queries that hold much of it starts no more. */
   private static final int MOST_LARGE = 8;
@@ -53,12 +60,14 @@ final class AdmissionQueue {
   private final int mostOfOneUser;
   private final Map<String, UserQueue> users = new HashMap<>();
 
-  /** When each query that holds a place got it, oldest first. */
-  private final SequencedMap<GatewayScope, Long> places = new LinkedHashMap<>();
+  /** When each query that holds a place got it. */
+  private final Map<GatewayScope, Long> places = new HashMap<>();
 
   private long turns;
+  private long lastReview;
 
-  AdmissionQueue(int mostOfOneUser) {
+  AdmissionQueue(int mostOfOneUser, long now) {
+    lastReview = now;
     this.mostOfOneUser = mostOfOneUser;
   }
 
@@ -78,8 +87,8 @@ final class AdmissionQueue {
    */
   void add(GatewayScope query, long now) {
     UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
-    if (!query.wasAdmitted() && expectedWaitNanos(user, now) > LONGEST_WAIT.toNanos()) {
-      throw overloaded(query, user);
+    if (!query.wasAdmitted()) {
+      requireTimelyTurn(query, user, now);
     }
     user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
     admitAll(now);
@@ -104,22 +113,39 @@ final class AdmissionQueue {
     }
   }
 
-  /** By the queue's pace since its first query arrived, or 0 if it is too early to say. */
-  private static long expectedWaitNanos(UserQueue user, long now) {
+  /** A query that would run out of time in the queue is spared the wait, and the workers its work. */
+  private static void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
     if (user.queued.isEmpty()) {
-      return 0;
+      return;
     }
+    Duration limit = Comparators.min(query.timeLimit(), LONGEST_WAIT);
     Waiter first = user.queued.firstEntry().getValue();
     long waited = now - first.arrived;
-    return waited < LEAST_EVIDENCE.toNanos()
-        ? 0
-        : waited / (user.admitted - first.admittedBefore + 1) * user.queued.size();
+    if (waited < Comparators.min(LEAST_EVIDENCE, limit.dividedBy(2)).toNanos()) {
+      return;
+    }
+    // This is the queue's pace since its first query arrived.
+    long nanosForEach = waited / (user.admitted - first.admittedBefore + 1);
+    if (nanosForEach * user.queued.size() > limit.toNanos()) {
+      throw overloaded(query, user, limit);
+    }
+  }
+
+  /** Long queries free their places, so that they hold up no short ones. */
+  private static boolean needsNoPlace(GatewayScope query, long heldNanos) {
+    return query.hasLongTask()
+        || (heldNanos > PLACE_LEASE.toNanos() && !query.awaitsUsableWorker());
+  }
+
+  private void freePlaces(long now) {
+    if (places.size() >= PLACES && now - lastReview >= REVIEW_PAUSE.toNanos()) {
+      lastReview = now;
+      places.entrySet().removeIf(place -> needsNoPlace(place.getKey(), now - place.getValue()));
+    }
   }
 
   private void admitAll(long now) {
-    while (!places.isEmpty() && now - places.firstEntry().getValue() > PLACE_LEASE.toNanos()) {
-      places.pollFirstEntry();
-    }
+    freePlaces(now);
     for (Optional<UserQueue> next = next(); next.isPresent(); next = next()) {
       UserQueue user = next.get();
       Map.Entry<GatewayScope, Waiter> first = user.queued.pollFirstEntry();
@@ -155,11 +181,11 @@ final class AdmissionQueue {
     return user.running.size() < mostOfOneUser && !(tight && large >= MOST_LARGE);
   }
 
-  private static SqlException overloaded(GatewayScope query, UserQueue user) {
+  private static SqlException overloaded(GatewayScope query, UserQueue user, Duration limit) {
     return new SqlException(
         SqlState.INSUFFICIENT_RESOURCES,
-        "the cluster is overloaded: user \"%s\" has %d queries queued, and this one cannot start within %d s"
-            .formatted(query.principal().user(), user.queued.size(), LONGEST_WAIT.toSeconds()),
+        "the cluster is overloaded: user \"%s\" has %d queries queued, and this one cannot start within %d ms"
+            .formatted(query.principal().user(), user.queued.size(), limit.toMillis()),
         "Send fewer queries at once, or try again later.",
         null);
   }

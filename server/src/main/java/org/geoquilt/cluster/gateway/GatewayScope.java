@@ -53,6 +53,7 @@ public final class GatewayScope extends QueryScope {
   private volatile long leftAtAge = ATTENDED;
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
+  private Duration timeLimit = QueryRequest.NO_TIME_LIMIT;
   private StageProfile profile;
 
   /** Whether any stage was wide. The later ones then keep its place, and do not queue again. */
@@ -197,6 +198,15 @@ public final class GatewayScope extends QueryScope {
   @Override
   public synchronized void unpacked(long rows) {
     receivedRows += rows - 1;
+  }
+
+  void limitTime(Duration left) {
+    timeLimit = left;
+  }
+
+  /** Returns how long its statement had left when the query was made. */
+  Duration timeLimit() {
+    return timeLimit;
   }
 
   void limitExchanges(ExchangeLimits others) {

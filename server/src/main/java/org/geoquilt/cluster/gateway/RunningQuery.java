@@ -62,6 +62,10 @@ final class RunningQuery implements Query, QueryLog.Entry {
     this.plan = plan;
     this.scope = scope;
 
+    scope.limitTime(request.timeLimit());
+    if (request.evenShares()) {
+      scope.ignoreLoad();
+    }
     scope.limitExchanges(request.exchangeLimits());
     this.whenEnded = whenEnded;
     unregister = scope.memory().whenPreempted(this::cancel);

@@ -66,12 +66,17 @@ public final class PeerMonitor {
   }
 
   /** A task is on its way, and adds so much to the worker's backlog until it has {@link #ended}. */
-  public void sent(String worker, double shares) {
-    peer(worker).addOutstanding(shares);
+  public void sent(String worker, double expectedMillis) {
+    peer(worker).queue.sent(expectedMillis);
   }
 
-  public void ended(String worker, double shares) {
-    peer(worker).addOutstanding(-shares);
+  public void ended(String worker, double expectedMillis) {
+    peer(worker).queue.ended(expectedMillis, System.nanoTime());
+  }
+
+  /** Hears the CPU time of a task whose kind has been measured on the worker's mirrors. */
+  public void took(String worker, double cpuMillis, double expectedMillis) {
+    peer(worker).queue.took(cpuMillis, expectedMillis, System.nanoTime());
   }
 
   /**
@@ -87,12 +92,14 @@ public final class PeerMonitor {
       if (explore && (!peer.isKnown() || transit > DOUBTFUL_TRANSIT)) {
         watch(worker);
       }
-      double pace =
+      double slowness =
           health.isolated().contains(worker) ? SHUNNED : health.lagging().getOrDefault(worker, 1.0);
+      // The clock stands in for the measured pace of a cold worker, which has done few tasks.
+      double pace = peer.queue.pace(now);
+      long coldNanos = peer.coldNanos(now);
+      pace = coldNanos > 0 ? Math.max(pace, SlowStart.handicap(coldNanos)) : pace;
       return new ReplicaLoad(
-          peer.backlog(now),
-          pace * transit * SlowStart.handicap(peer.coldNanos(now)),
-          peer.isContended(now));
+          peer.queue.backlogMillis(now), slowness * transit * pace, peer.queue.crowd(now));
     };
   }
 

@@ -24,12 +24,6 @@ final class PeerState {
   /** What a worker said longer ago than this no longer counts. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A backlog that others caused fades at this pace, or an avoided worker would stay avoided. */
-  private static final double FADING_NANOS = (double) Duration.ofMillis(200).toNanos();
-
-  /** An ended task still counts this much and fades, so that idle mirrors take turns. */
-  private static final double AFTERGLOW = 0.05;
-
   /** A delay on the way of this much doubles a worker's handicap. */
   private static final double NOTABLE_TRANSIT_NANOS = (double) Duration.ofMillis(20).toNanos();
 
@@ -37,6 +31,8 @@ final class PeerState {
   private static final long MOST_TRANSIT_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int TRANSITS_IN_MEAN = 8;
+
+  final PeerLoad queue = new PeerLoad();
 
   private double transitNanos;
   private long lastContact;
@@ -49,8 +45,6 @@ final class PeerState {
   private WorkerLoad load;
   private long knownSince;
   private long warmAt;
-  private double outstanding;
-  private double othersBacklog;
   private boolean suspect;
   private boolean unreached;
   private long lastTrusted;
@@ -99,8 +93,7 @@ final class PeerState {
     knownSince = load == null ? now : knownSince;
     load = latest;
     warmAt = now + latest.coldNanos();
-    othersBacklog =
-        Math.max(0, latest.backlog() - outstanding) + (latest.contended() ? AFTERGLOW : 0);
+    queue.reported(latest.backlog(), now);
     unreached = false;
     return note(latest.degraded(), now);
   }
@@ -112,20 +105,6 @@ final class PeerState {
     seenOverdue = false;
     lastContact = now;
     return changed;
-  }
-
-  /** Counts a task that is sent, or with a negative number one that has ended. */
-  synchronized void addOutstanding(double shares) {
-    // An idle worker's is exactly 0, whatever has been rounded meanwhile.
-    outstanding = outstanding + shares < 1e-6 ? 0 : outstanding + shares;
-  }
-
-  /** This node's tasks that have not ended, and what is likely left of other nodes' tasks. */
-  synchronized double backlog(long now) {
-    return outstanding
-        + (isRecent(now) && othersBacklog > 1e-6
-            ? othersBacklog * Math.exp((lastContact - now) / FADING_NANOS)
-            : 0);
   }
 
   /** Counts the part of a call's time that the worker did not see: the network, and its pauses. */
@@ -150,10 +129,6 @@ final class PeerState {
    */
   synchronized long coldNanos(long now) {
     return load == null || knownSince - now > 0 ? SlowStart.RAMP_NANOS : Math.max(0, warmAt - now);
-  }
-
-  synchronized boolean isContended(long now) {
-    return load != null && isRecent(now) && load.contended();
   }
 
   /** It stays so until it is heard from, with a sound disk. */

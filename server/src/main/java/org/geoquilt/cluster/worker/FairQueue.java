@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,8 +38,11 @@ import org.geoquilt.runtime.AllocationMeter;
  * a {@link ThreadLimit} on short queries, which holds back no task that another waits for.
  */
 final class FairQueue<T> {
-  /** Of one user's short tasks, so many may be half done and ready for each core. */
-  static final int STARTED_PER_CORE = 64;
+  /**
+   * So many short tasks of wide queries may be half done and ready for each core. More would only
+   * keep their objects alive for the collector to copy. A user who has none may always start one.
+   */
+  static final int STARTED_PER_CORE = 4;
 
   /**
    * Beyond so many tasks in any state, only users with {@link #FEW_TASKS} may add one. So may a
@@ -88,9 +92,9 @@ final class FairQueue<T> {
   private static final long MAX_AGE = Duration.ofSeconds(15).toNanos();
 
   /** A narrow query's task has the express lane for so much CPU time. */
-  private static final long EXPRESS_TASK = Duration.ofMillis(10).toNanos();
+  private static final long EXPRESS_TASK = Duration.ofMillis(40).toNanos();
 
-  private static final long MOST_EXPRESS_CREDIT = Duration.ofMillis(20).toNanos();
+  private static final long MOST_EXPRESS_CREDIT = Duration.ofMillis(80).toNanos();
 
   private static final class User {
     int tasks;
@@ -153,6 +157,10 @@ final class FairQueue<T> {
       this.user = user;
       this.query = query;
       since = now - Math.min(claim.queryAgeNanos(), MAX_AGE);
+    }
+
+    boolean isDelegated() {
+      return claim.delegated();
     }
   }
 
@@ -386,16 +394,18 @@ final class FairQueue<T> {
     Entry<T> first = null;
     Entry<T> firstAdmitted = null;
     int started = 0;
+    boolean hasStarted = false;
     for (Entry<T> each : ready) {
+      started += each.started && !each.query.isLong && !each.claim.narrow() ? 1 : 0;
       if (each.user.equals(user) && !each.query.isLong && !isHeldBack(each)) {
         first = earlier(first, each, now);
-        started += each.started ? 1 : 0;
+        hasStarted |= each.started;
         if (each.started || each.claim.delegated() || each.claim.narrow()) {
           firstAdmitted = earlier(firstAdmitted, each, now);
         }
       }
     }
-    boolean full = started >= STARTED_PER_CORE * cores || (started > 0 && memory.isTight());
+    boolean full = hasStarted && (started >= STARTED_PER_CORE * cores || memory.isTight());
     return full ? firstAdmitted : first;
   }
 
@@ -458,6 +468,11 @@ final class FairQueue<T> {
 
   private long reserved(Entry<T> entry) {
     return entry.claim.reservedBytes().getAsLong();
+  }
+
+  /** Returns a view of the tasks that are ready. */
+  List<Entry<T>> entries() {
+    return Collections.unmodifiableList(ready);
   }
 
   int size() {

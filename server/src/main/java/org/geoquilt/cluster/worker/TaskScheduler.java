@@ -47,9 +47,7 @@ final class TaskScheduler {
   // Guarded by this. While a core is free, nothing is ready.
   private final FairQueue<TaskHandle> ready;
   private final List<TaskHandle> running = new ArrayList<>();
-  private final Contention contention = new Contention(System.nanoTime());
   private int overrunning;
-  private double backlog;
   private DiskHealth disk = DiskHealth.SOUND;
 
   TaskScheduler(int cores, MemoryBudget memory) {
@@ -75,7 +73,6 @@ final class TaskScheduler {
   /** One task's dealings with the scheduler. Any thread may {@link #expedite} it. */
   final class TaskHandle {
     private final Semaphore core = new Semaphore(0);
-    private double shares;
     private Runnable body;
     private long cpuNanos;
     private long cpuMark;
@@ -84,12 +81,14 @@ final class TaskScheduler {
 
     // Guarded by the scheduler.
     private FairQueue.Entry<TaskHandle> entry;
+    private final double expectedMillis;
+    private boolean isDone;
 
     /** How many inspections in a row have found it on a core, with no checkpoint between them. */
     private int inspections;
 
-    private TaskHandle(double shares) {
-      this.shares = shares;
+    private TaskHandle(double expectedMillis) {
+      this.expectedMillis = expectedMillis;
     }
 
     /** Queues the task, unless its user has too many here. */
@@ -101,10 +100,6 @@ final class TaskScheduler {
         if (entry == null) {
           return false;
         }
-        if (!claim.delegated()) {
-          contention.arrive(claim.query(), running.size() >= cores, System.nanoTime());
-        }
-        backlog += shares;
         next = fillFreeCore();
       }
       wake(next);
@@ -139,7 +134,6 @@ final class TaskScheduler {
       } finally {
         TaskHandle next;
         synchronized (TaskScheduler.this) {
-          backlog += shares;
           next = requeue();
         }
         awaitCoreAfterWaking(next);
@@ -163,9 +157,19 @@ final class TaskScheduler {
     /** Says that its work is done, so that its last answer does not count it as waiting. */
     void leaveBacklog() {
       synchronized (TaskScheduler.this) {
-        backlog -= shares;
-        shares = 0;
+        isDone = true;
       }
+    }
+
+    /** A task that has outrun its estimate is likely to need as much again as it has had. */
+    private double backlogMillis() {
+      double likely = Math.max(expectedMillis, cpuNanos / 1e6);
+      return isDone ? 0 : Math.min(likely, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
+    }
+
+    /** Whether its own CPU time is enough to make its query long. */
+    boolean isLong() {
+      return cpuNanos > FairQueue.LEAST_LONG && cpuNanos > longAfter();
     }
 
     /** Lets a cancelled task run next, so that it notices and frees what it holds. */
@@ -203,8 +207,8 @@ final class TaskScheduler {
         inspections = 0;
         entry.hungry = allocations.endStep();
         ready.charge(entry, now - wallMark, cpuNow - cpuMark, now);
+        cpuNanos += cpuNow - cpuMark;
       }
-      cpuNanos += cpuNow - cpuMark;
       cpuMark = cpuNow;
       wallMark = now;
     }
@@ -235,8 +239,8 @@ final class TaskScheduler {
   }
 
   /** For a task that adds so much to the {@linkplain WorkerLoad#backlog backlog}. */
-  TaskHandle newHandle(double shares) {
-    return new TaskHandle(shares);
+  TaskHandle newHandle(double expectedMillis) {
+    return new TaskHandle(expectedMillis);
   }
 
   /**
@@ -292,14 +296,22 @@ final class TaskScheduler {
     long now = System.nanoTime();
     double slowness = cpuSpeed.slowness(now);
     synchronized (this) {
+      double millis = 0;
+      int waiting = 0;
+      for (TaskHandle handle : running) {
+        millis += handle.backlogMillis();
+      }
+      for (FairQueue.Entry<TaskHandle> entry : ready.entries()) {
+        millis += entry.task.backlogMillis();
+        waiting += entry.isDelegated() ? 0 : 1;
+      }
       return new WorkerLoad(
-          Math.max(0, backlog) / cores,
-          slowness,
-          disk.isDegraded(),
-          contention.isHigh(now),
-          0,
-          Set.of());
+          new WorkerLoad.Backlog(millis, waiting, cores), slowness, disk.isDegraded(), 0, Set.of());
     }
+  }
+
+  private synchronized long longAfter() {
+    return ready.longAfter();
   }
 
   /** The tasks that are running or ready to, for each core. */
@@ -318,8 +330,6 @@ final class TaskScheduler {
 
   private synchronized TaskHandle leaveCore(TaskHandle handle) {
     running.remove(handle);
-    // Exactly 0 when idle, whatever has been rounded meanwhile.
-    backlog = running.isEmpty() && ready.size() == 0 ? 0 : backlog - handle.shares;
     return fillFreeCore();
   }
 

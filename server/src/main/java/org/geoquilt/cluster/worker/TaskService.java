@@ -219,7 +219,7 @@ public final class TaskService {
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
     dispatcher.peers().heardOf(task.unreached());
     Environment environment = warmUps.getOrDefault(task.query(), new Environment(store, scheduler));
-    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.shares());
+    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.expectedMillis());
     WorkerScope scope =
         new WorkerScope(
             dispatcher,

@@ -189,9 +189,14 @@ final class WorkerScope extends QueryScope {
     Checkpoint.reached();
     handle.checkpoint();
     throwIfCancelled();
-    if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS) {
+    if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS || mustSayItIsLong()) {
       flush();
     }
+  }
+
+  /** A gateway gives a query's place to another when it hears that a task goes on. */
+  private boolean mustSayItIsLong() {
+    return reportedCpuNanos == 0 && task.depth() == 0 && handle.isLong();
   }
 
   /** Sends an encoded batch to the caller, now or later. It may wait until that has room. */

@@ -3,8 +3,10 @@ package org.geoquilt.session.state;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,7 +35,7 @@ public final class Cancellation {
   private boolean working;
   private boolean disconnected;
   private long statement;
-  private Future<?> timeout;
+  private ScheduledFuture<?> timeout;
   private volatile SqlException reason;
 
   /**
@@ -51,6 +53,12 @@ public final class Cancellation {
       timeout =
           TIMER.schedule(() -> expire(current, capped), limit.toMillis(), TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** Returns the time until the statement is cancelled, if it has a limit. */
+  public synchronized Optional<Duration> timeLeft() {
+    return Optional.ofNullable(timeout)
+        .map(timer -> Duration.ofNanos(Math.max(0, timer.getDelay(TimeUnit.NANOSECONDS))));
   }
 
   /** From now on there is nothing to cancel, and a late request is ignored. */

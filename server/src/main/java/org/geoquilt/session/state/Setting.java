@@ -37,7 +37,14 @@ public record Setting(
   public static final String BUSY_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String LOCK_TIMEOUT = "lock_timeout";
 
-  /** How long a statement waits for one transaction's row locks, before it takes them away. */
+  /**
+   * Gives mirrors equal parts of their region, so that a query's counters are the same from run to
+   * run. It is off by default, since a slow or cold mirror then holds the query up. Turn it on to
+   * compare plans. See journal/routing-by-milliseconds.md.
+   */
+  public static final String EVEN_SHARES = "geoquilt.even_shares";
+
+  /** Up to so many rows of an exchange go through the gateway. */
   public static final String GATHER_ROWS = "geoquilt.gather_rows";
 
   /**
@@ -111,6 +118,7 @@ public record Setting(
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
+              free(EVEN_SHARES, "off", ON_OR_OFF),
               free(AS_OF, "", "(?s).{0,200}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(LOAD_DIGEST, "", "(?s).{0,200}"),

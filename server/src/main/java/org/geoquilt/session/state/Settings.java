@@ -341,6 +341,10 @@ public final class Settings {
     return Setting.isOn(get(Setting.KEEP_ROW_ORDER));
   }
 
+  public boolean wantsEvenShares() {
+    return Setting.isOn(get(Setting.EVEN_SHARES));
+  }
+
   public boolean isReadOnly() {
     return Setting.isOn(get(Setting.READ_ONLY));
   }

@@ -133,7 +133,8 @@ public final class StatementQueries {
             signals.pid(),
             settings.get(Setting.APPLICATION_NAME)),
         context.text(),
-        ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))));
+        ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))),
+        cancellation.timeLeft().filter(_ -> !declaring).orElse(QueryRequest.NO_TIME_LIMIT), settings.wantsEvenShares());
   }
 
   private void noteCopies(Plan plan) {

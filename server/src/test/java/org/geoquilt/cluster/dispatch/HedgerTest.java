@@ -72,6 +72,22 @@ class HedgerTest {
   }
 
   @Test
+  void testLateTaskIsNotHedgedToAMirrorThatIsAsFull() {
+    IntStream.range(0, 1000).forEach(_ -> query.dispatcher().hedges().record(false, MILLISECOND));
+    for (String worker : workers.layout.workers()) {
+      IntStream.range(0, 1000).forEach(_ -> query.dispatcher().peers().sent(worker, 100));
+    }
+    workers.scripts.put(
+        name(3),
+        (task, call) -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(700));
+          workers.answer(task, call);
+        });
+    assertEveryTileOnce();
+    assertThat(query.meter().read().retries()).isZero();
+  }
+
+  @Test
   void testWorkerThatIsCutFromItsPeersIsHedgedWithoutABudget() {
     workers.loads.put(name(3), WorkerLoad.NONE.with(0, Set.of(name(0), name(1))));
     hangWithoutAWord(name(3));
@@ -124,7 +140,7 @@ class HedgerTest {
   void testSharesOfLargeWorkIgnoreContention() {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
     try (GatewayScope mirrored = workers.newQuery()) {
-      WorkerLoad contended = new WorkerLoad(0, 1, false, true, 0, Set.of());
+      WorkerLoad contended = new WorkerLoad(new WorkerLoad.Backlog(0, 1000, 1), 1, false, 0, Set.of());
       workers
           .layout
           .workers()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -112,7 +113,7 @@ class AdmissionTest {
   }
 
   @Test
-  void testLongQueriesFreeTheirPlaces() throws ExecutionException, InterruptedException {
+  void testQueriesThatAwaitNoWorkerFreeTheirPlaces() throws ExecutionException, InterruptedException {
     fillPlaces(Admission.MOST_RUNNING);
     Future<?> entry = queued(query("ann"));
     now.set(AdmissionQueue.PLACE_LEASE.toNanos() + 1);
@@ -135,6 +136,21 @@ class AdmissionTest {
     first.get();
     assertThat(second.isQueued()).isTrue();
     second.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended"));
+  }
+
+  @Test
+  void testQueryThatWouldTimeOutInTheQueueIsRefusedAtTheDoor() {
+    fillPlaces(AdmissionQueue.PLACES);
+    List<GatewayScope> waiting = List.of(query("ann"), query("ann"), query("ann"));
+    var _ = queued(waiting.get(0));
+    var _ = queued(waiting.get(1));
+    now.set(Duration.ofMillis(600).toNanos());
+
+    GatewayScope hurried = query("ann");
+    hurried.limitTime(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> hurried.awaitAdmission(false)).hasMessageContaining("within 1000 ms");
+    var _ = queued(waiting.get(2));
+    waiting.forEach(each -> each.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough")));
   }
 
   private static void assertStillWaits(Future<?> entry) {

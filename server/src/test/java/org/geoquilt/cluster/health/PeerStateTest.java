@@ -39,17 +39,6 @@ class PeerStateTest {
   }
 
   @Test
-  void testBacklogOfOtherNodesFadesAndOwnTasksDoNot() {
-    PeerState peer = new PeerState(0);
-    peer.addOutstanding(3);
-    peer.endedTask(new WorkerLoad(30, 1), 0);
-    assertThat(peer.backlog(0)).isEqualTo(30);
-    assertThat(peer.backlog(SECOND)).isBetween(3.0, 3.5);
-    peer.addOutstanding(-3);
-    assertThat(peer.backlog(10 * SECOND)).isZero();
-  }
-
-  @Test
   void testRepeatedDelaysDoubleTheHandicapAndOneHiccupDoesNot() {
     PeerState peer = new PeerState(0);
     peer.noteTransit(5 * SECOND);

@@ -129,6 +129,27 @@ class FairQueueTest {
   }
 
   @Test
+  void testHeavyWindowPassesOverdueWideQueries() {
+    IntStream.range(0, 200).forEach(_ -> submit("a", 5));
+    run(300);
+    assertThat(millisUntilDone(submit("a", 20, true, 0))).isLessThanOrEqualTo(21);
+  }
+
+  @Test
+  void testOverloadLeavesFewTasksHalfDoneAndQuestionsStillPass() {
+    List<Job> jobs = IntStream.range(0, 100).mapToObj(_ -> submit("a", 10)).toList();
+    now += NOTICEABLE_WAIT;
+    run(100);
+    assertThat(jobs)
+        .filteredOn(job -> job.had > 0 && job.had < job.millis)
+        .hasSizeLessThanOrEqualTo(4);
+    Job question = new Job(1);
+    queue.enter(question, new TaskClaim("a", 0, now, 0, false, 1, () -> 0), now);
+    run(2);
+    assertThat(question.had).isOne();
+  }
+
+  @Test
   void testWindowsLeaveWideQueriesHalfTheTime() {
     Job wide = submit("a", 20);
     IntStream.range(0, 8).forEach(_ -> loop("a", _ -> 2, true, new ArrayList<>()));

@@ -38,12 +38,6 @@ class ScalingLawTest {
   /** Memory is reserved in steps. */
   private static final long MEMORY_STEP = 1 << 20;
 
-  /**
-   * A hedged task can add to the counters by chance, so a question that is over its limit is asked
-   * again.
-   */
-  private static final int MAX_ASKINGS = 3;
-
   /** The share of the law's bound that a question must need at least, and may need at most. */
   private record Expectation(double least, double most) {
     static final Expectation OBEYS = new Expectation(0, 1);
@@ -57,11 +51,21 @@ class ScalingLawTest {
     return compareWithLargeCluster(questions, costsInSmallCluster(questions));
   }
 
+  /**
+   * The law is about a fixed share for each worker. Routing would give a worker its whole region,
+   * three shares, whenever a busy machine made its mirrors look slow.
+   */
+  private static BenchClient connect(AtlasCluster cluster) throws SQLException {
+    BenchClient client = cluster.connectAsIfLarge();
+    client.execute("SET geoquilt.even_shares = on");
+    return client;
+  }
+
   private static Map<String, QuestionCost> costsInSmallCluster(List<Question> questions)
       throws SQLException, InterruptedException {
     Map<String, QuestionCost> small = new HashMap<>();
     try (AtlasCluster cluster = AtlasCluster.load(WORKERS, SCALE);
-        BenchClient client = cluster.connectAsIfLarge()) {
+        BenchClient client = connect(cluster)) {
       for (Question question : questions) {
         small.put(question.name(), QuestionCost.of(client, question));
       }
@@ -74,16 +78,11 @@ class ScalingLawTest {
     Map<String, Expectation> known = knownBreaches();
     List<DynamicTest> verdicts = new ArrayList<>();
     try (AtlasCluster cluster = AtlasCluster.load(4 * WORKERS, 4 * SCALE);
-        BenchClient client = cluster.connectAsIfLarge()) {
+        BenchClient client = connect(cluster)) {
       for (Question question : questions) {
         Expectation expected = known.getOrDefault(question.name(), Expectation.OBEYS);
         QuestionCost before = small.get(question.name());
         QuestionCost after = QuestionCost.of(client, question);
-        for (int asked = 1;
-            asked < MAX_ASKINGS && shareOfBound(before, after) > expected.most;
-            asked++) {
-          after = QuestionCost.of(client, question);
-        }
         verdicts.add(verdict(question.name(), before, after, expected));
       }
     }

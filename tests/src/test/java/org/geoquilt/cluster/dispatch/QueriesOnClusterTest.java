@@ -144,7 +144,7 @@ class QueriesOnClusterTest {
             .node("coordinator-1")
             .client()
             .call(worker, WorkerStatus.ASK, new EmptyMessage(), Duration.ofMinutes(1));
-    return status.load().backlog() == 0;
+    return status.load().backlog().millis() == 0;
   }
 
   @Test
