@@ -237,24 +237,12 @@ final class MirrorAssignment {
     }
   }
 
-  /** Gives each mirror a run of whole tiles. Runs along the Hilbert curve are compact. */
   private void cut(Work work) {
-    List<Tile> tiles = layout.touching(work.keys);
-    double total = tiles.stream().mapToDouble(Tile::weight).sum();
-    double wanted = 0;
-    double given = 0;
-    int next = 0;
-    for (Mirror mirror : work.mirrors) {
-      boolean last = mirror.equals(work.mirrors.getLast());
-      wanted += total * work.fractionFor(mirror);
-      int first = next;
-      while (next < tiles.size() && (last || given + tiles.get(next).weight() / 2 <= wanted)) {
-        given += tiles.get(next++).weight();
-      }
-      if (next > first) {
-        KeyRanges run =
-            KeyRanges.of(tiles.get(first).cell().firstKey(), tiles.get(next - 1).cell().endKey());
-        mirror.take(work.keys.intersection(run), work.estimate(work.fractionFor(mirror)));
+    List<Double> fractions = work.mirrors.stream().map(work::fractionFor).toList();
+    List<KeyRanges> pieces = TileRuns.cut(layout, work.keys, fractions);
+    for (int i = 0; i < pieces.size(); i++) {
+      if (!pieces.get(i).isEmpty()) {
+        work.mirrors.get(i).take(pieces.get(i), work.estimate(fractions.get(i)));
       }
     }
   }

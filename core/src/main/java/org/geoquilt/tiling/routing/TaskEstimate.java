@@ -30,6 +30,12 @@ public record TaskEstimate(double shares, double millis, boolean isMeasured) {
         size, size * (isMeasured ? millisPerShare : GUESSED_MILLIS_PER_SHARE), isMeasured);
   }
 
+  /** Returns the estimate for each of so many tasks that share this one's keys. */
+  public TaskEstimate splitAmong(int tasks) {
+    double size = FIXED_SHARES + (shares - FIXED_SHARES) / tasks;
+    return new TaskEstimate(size, millis * size / shares, isMeasured);
+  }
+
   /** Returns the estimate for one task that does the work of both. */
   TaskEstimate and(TaskEstimate other) {
     double added = other.shares - FIXED_SHARES;

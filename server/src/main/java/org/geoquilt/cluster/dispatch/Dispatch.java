@@ -76,10 +76,22 @@ final class Dispatch implements BatchSource {
     send(ranges);
   }
 
-  /** The same, with what such plans have cost on each worker. */
+  /** The same for a gateway's stage, with what such plans have cost on each worker. */
   void start(KeyRanges ranges, PlanCosts.OfKind costs) {
     routing.learnIn(costs);
-    send(ranges);
+    Division division = routing.divide(ranges);
+    division.shares().forEach((worker, keys) -> launchOnCores(worker, keys, division.estimates().get(worker)));
+    KeyRanges rest = KeyRouting.rest(ranges, division);
+    if (!rest.isEmpty()) {
+      send(rest);
+    }
+  }
+
+  /** The reader of a stream sets its pace, and may want few rows, so more cores would not help. */
+  private void launchOnCores(String worker, KeyRanges share, TaskEstimate estimate) {
+    List<KeyRanges> pieces =
+        template.streams() ? List.of(share) : routing.amongCores(worker, share, estimate);
+    pieces.forEach(piece -> launch(worker, piece, estimate.splitAmong(pieces.size())));
   }
 
   /**

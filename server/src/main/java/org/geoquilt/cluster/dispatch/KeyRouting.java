@@ -1,7 +1,9 @@
 package org.geoquilt.cluster.dispatch;
 
 import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -11,18 +13,25 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.routing.ReplicaLoad;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 import org.geoquilt.tiling.routing.TaskEstimate;
+import org.geoquilt.tiling.routing.TileRuns;
 
 /**
  * Replica failover: where the keys of one dispatch may still go, given what has failed. Not
  * thread-safe.
  */
 final class KeyRouting {
+  /** A smaller piece of a share, by its time or its points, gains less than its task costs. */
+  private static final double LEAST_MILLIS_FOR_A_CORE = 4;
+
+  private static final double LEAST_WEIGHT_FOR_A_CORE = 2e6;
+
   /** For each worker, the keys at which it has failed. */
   private final Map<String, KeyRanges> failed = new HashMap<>();
 
@@ -97,6 +106,24 @@ final class KeyRouting {
             .andThen(load -> new ReplicaLoad(0, load.handicap(), 0));
     return ReplicaSelector.divide(
         layout, ranges, peers.health().usable(), failed, new Terms(loads, compactWeight));
+  }
+
+  /**
+   * Cuts a worker's share into a task for each of its idle cores, as far as it is large enough. A
+   * task runs on one core, so a lone query would otherwise leave most of a large machine idle.
+   */
+  List<KeyRanges> amongCores(String worker, KeyRanges share, TaskEstimate estimate) {
+    int count = choosesFreely() ? peers.idleCores(worker) : 1;
+    count = Math.min(count, (int) (estimate.millis() / LEAST_MILLIS_FOR_A_CORE));
+    if (count > 1) {
+      double weight = layout.replicaSets(share).stream().mapToDouble(ReplicaSet::weight).sum();
+      count = Math.min(count, (int) (weight / LEAST_WEIGHT_FOR_A_CORE));
+    }
+    return count <= 1
+        ? List.of(share)
+        : TileRuns.cut(layout, share, Collections.nCopies(count, 1.0)).stream()
+            .filter(piece -> !piece.isEmpty())
+            .toList();
   }
 
   /** Among as few of some workers as can read the keys. */

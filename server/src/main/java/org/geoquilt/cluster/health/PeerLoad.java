@@ -53,16 +53,18 @@ final class PeerLoad {
   private final Fading crowd = new Fading(CROWD_FADING_NANOS);
   private final Fading logPace = new Fading(PACE_FADING_NANOS);
   private double outstandingMillis;
+  private int outstandingTasks;
   private int cores = 1;
 
   synchronized void sent(double expectedMillis) {
+    outstandingTasks++;
     outstandingMillis += Math.min(expectedMillis, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
   }
 
   synchronized void ended(double expectedMillis, long now) {
     double counted = Math.min(expectedMillis, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
     // An idle worker's is exactly 0, whatever has been rounded meanwhile.
-    outstandingMillis = outstandingMillis - counted < 1e-6 ? 0 : outstandingMillis - counted;
+    outstandingMillis = --outstandingTasks == 0 ? 0 : outstandingMillis - counted;
     endedMillis.set(endedMillis.at(now) + counted, now);
   }
 
@@ -92,6 +94,11 @@ final class PeerLoad {
   synchronized double crowd(long now) {
     double mean = crowd.at(now);
     return mean < NOTABLE_CROWD ? 0 : mean;
+  }
+
+  /** Returns how many of its cores are likely to be free. None are, if tasks have had to wait. */
+  synchronized int idleCores(long now) {
+    return crowd(now) > 0 ? 0 : Math.max(0, cores - outstandingTasks);
   }
 
   /** Returns how many times as much CPU time as its mirrors the worker needs for the same work. */

@@ -74,6 +74,11 @@ public final class PeerMonitor {
     peer(worker).queue.ended(expectedMillis, System.nanoTime());
   }
 
+  /** Returns how many of the worker's cores are likely to be free. */
+  public int idleCores(String worker) {
+    return peer(worker).queue.idleCores(System.nanoTime());
+  }
+
   /** Hears the CPU time of a task whose kind has been measured on the worker's mirrors. */
   public void took(String worker, double cpuMillis, double expectedMillis) {
     peer(worker).queue.took(cpuMillis, expectedMillis, System.nanoTime());

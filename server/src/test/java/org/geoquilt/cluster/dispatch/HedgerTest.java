@@ -151,6 +151,22 @@ class HedgerTest {
   }
 
   @Test
+  void testLoneQueryGetsATaskForEachCoreUnlessTasksHaveHadToWait() {
+    workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0)));
+    Sort blocking = new Sort(PLAN, SortKey.ascending(List.of(0)), CELLS.size());
+    for (int waiting : new int[] {0, 1000}) {
+      try (GatewayScope alone = workers.newQuery()) {
+        WorkerLoad.Backlog backlog = new WorkerLoad.Backlog(0, waiting, 4);
+        alone.dispatcher().peers().heardFrom(name(0), new WorkerLoad(backlog, 1, false, 0, Set.of()));
+
+        assertThat(DispatchTest.rows(alone.delegate(KeyRanges.ALL, blocking)))
+            .isEqualTo(LongStream.range(0, CELLS.size()).boxed().toList());
+        assertThat(alone.meter().read().tasks()).isEqualTo(waiting == 0 ? 4 : 1);
+      }
+    }
+  }
+
+  @Test
   void testTasksNameTheWorkersThatTheGatewayCannotReach() {
     workers.kill(name(0));
     assertEveryTileOnce();
