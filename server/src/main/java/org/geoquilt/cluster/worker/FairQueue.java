@@ -24,7 +24,7 @@ import org.geoquilt.runtime.AllocationMeter;
  *
  * <ul>
  *   <li>Among short queries the oldest goes first. That gives the shortest worst wait, and has all
- *       workers busy with the same query at about the same time. A task that may still prove small
+ *       workers busy with the same query at about the same time. But one that has had much CPU time counts as younger. A task that may still prove small
  *       passes the others once it has waited noticeably. A user who has had a full turn goes to the
  *       back, with all that user's queries. The first milliseconds of a narrow query, such as a
  *       map's window, pass all others at once, in an express lane that gets at most half the time.
@@ -42,7 +42,7 @@ final class FairQueue<T> {
    * So many short tasks of wide queries may be half done and ready for each core. More would only
    * keep their objects alive for the collector to copy. A user who has none may always start one.
    */
-  static final int STARTED_PER_CORE = 4;
+  static final int STARTED_PER_CORE = 8;
 
   /**
    * Beyond so many tasks in any state, only users with {@link #FEW_TASKS} may add one. So may a
@@ -62,6 +62,13 @@ final class FairQueue<T> {
   static final long LEAST_LONG = Duration.ofMillis(25).toNanos();
   static final long MOST_LONG = Duration.ofSeconds(1).toNanos();
   private static final int QUERIES_IN_MEAN = 32;
+
+  /**
+   * For each unit of CPU time beyond {@link #LEAST_LONG}, a short query counts as so many units
+   * younger. Where joins differ a hundredfold, a short query can take most of a second, and cheap
+   * ones would wait that out. See journal/overload.md.
+   */
+  private static final int SETBACK_PER_CPU = 4;
 
   /** The time that short queries get for each unit that long ones get. */
   private static final int SHORT_PER_LONG = 3;
@@ -386,7 +393,8 @@ final class FairQueue<T> {
     boolean small =
         entry.claim.narrow()
             || entry.cpuNanos < Math.max(LEAST_SMALL, longAfter() / SMALL_PER_LONG);
-    return small && now - since >= NOTICEABLE_WAIT ? since - HEAD_START : since;
+    long setback = SETBACK_PER_CPU * Math.max(0, entry.query.cpuNanos - LEAST_LONG);
+    return small && now - since >= NOTICEABLE_WAIT ? since - HEAD_START : since + setback;
   }
 
   /** Half-done tasks hold threads and memory, so when those run short they are finished first. */

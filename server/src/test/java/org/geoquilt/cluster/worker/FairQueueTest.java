@@ -142,11 +142,18 @@ class FairQueueTest {
     run(100);
     assertThat(jobs)
         .filteredOn(job -> job.had > 0 && job.had < job.millis)
-        .hasSizeLessThanOrEqualTo(4);
+        .hasSizeLessThanOrEqualTo(8);
     Job question = new Job(1);
     queue.enter(question, new TaskClaim("a", 0, now, 0, false, 1, () -> 0), now);
     run(2);
     assertThat(question.had).isOne();
+  }
+
+  @Test
+  void testCheapQueryPassesADearOneThatIsNotYetLong() {
+    submit("a", 190);
+    run(60);
+    assertThat(millisUntilDone(submit("a", 10))).isLessThanOrEqualTo(11);
   }
 
   @Test
