@@ -1,5 +1,7 @@
 # Choosing among mirrors, and going round sick ones
 
+The rules for cutting a region have since been replaced by [routing in milliseconds](routing-by-milliseconds.md).
+
 **Problem.** With [replica groups](replica-groups.md), any of three workers can answer for a region. Patches, which moved single tiles between neighbours, no longer fitted.
 A sick worker cost 4 to 22 s, because every node found it out alone, after a second or more. A restarted worker got its whole share at once.
 

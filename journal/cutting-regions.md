@@ -1,5 +1,7 @@
 # Cutting only the slow regions
 
+The rules for cutting a region have since been replaced by [routing in milliseconds](routing-by-milliseconds.md).
+
 **Problem.** A region was [cut among its mirrors](choosing-mirrors.md) unless they were contended. On 400 machines that rule did the opposite of what was wanted.
 Two or three city regions were saturated: `recolonisation` took 124 ms on their workers and 5 on the median one. They were contended, so each went whole to one mirror, and every query waited for that.
 All the other regions had room, and were cut. So a query used 280 to 400 workers in place of 133, and cost its gateway 70 ms in Java and 48 in its tunnel.

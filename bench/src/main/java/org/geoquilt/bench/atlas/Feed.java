@@ -55,7 +55,10 @@ public record Feed(Atlas atlas) {
     return load % 4 < 2;
   }
 
-  /** The id of the burn that a load adds too. Four of forty have one: one of each kind of load. A thinned feed keeps only some of those. */
+  /**
+   * The id of the burn that a load adds too. Four of forty have one: one of each kind of load. A
+   * thinned feed keeps only some of those.
+   */
   public OptionalLong burnId(int load) {
     return load % 40 % 11 == 0 && new SplitMix64(load).next() % atlas.feedThinning() == 0
         ? OptionalLong.of(atlas.firstFeedId(AtlasTable.BURNS) + load)

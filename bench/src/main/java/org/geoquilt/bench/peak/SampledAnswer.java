@@ -67,7 +67,12 @@ record SampledAnswer(
   }
 
   private static String describe(Atlas atlas) {
-    return "--scale " + atlas.scale() + " --seed " + atlas.seed() + " --feed-thinning " + atlas.feedThinning();
+    return "--scale "
+        + atlas.scale()
+        + " --seed "
+        + atlas.seed()
+        + " --feed-thinning "
+        + atlas.feedThinning();
   }
 
   private static String formatNumbers(LongStream numbers) {

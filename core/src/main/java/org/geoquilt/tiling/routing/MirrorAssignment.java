@@ -189,7 +189,9 @@ final class MirrorAssignment {
     toCut.forEach(this::cut);
   }
 
-  /** A query ends with its dearest set, so others need not end before. A guess says no such thing. */
+  /**
+   * A query ends with its dearest set, so others need not end before. A guess says no such thing.
+   */
   private double soonestEnd() {
     double soonest = 0;
     for (Work each : work) {
@@ -227,9 +229,12 @@ final class MirrorAssignment {
   /** Iterative proportional fitting: a worker that would finish later takes less of each set. */
   private void fitAppetites(List<Work> toCut) {
     for (int round = 0; round < FITTING_ROUNDS && !toCut.isEmpty(); round++) {
-      mirrors.values().forEach(each -> each.fittedMillis = each.task == null ? 0 : each.task.millis());
+      mirrors
+          .values()
+          .forEach(each -> each.fittedMillis = each.task == null ? 0 : each.task.millis());
       for (Work each : toCut) {
-        each.mirrors.forEach(mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
+        each.mirrors.forEach(
+            mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
       }
       for (Mirror mirror : mirrors.values()) {
         mirror.appetite /= mirror.fittedMillis > 0 ? mirror.load.finishOf(mirror.fittedMillis) : 1;

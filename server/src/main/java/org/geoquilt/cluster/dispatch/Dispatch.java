@@ -80,7 +80,9 @@ final class Dispatch implements BatchSource {
   void start(KeyRanges ranges, PlanCosts.OfKind costs) {
     routing.learnIn(costs);
     Division division = routing.divide(ranges);
-    division.shares().forEach((worker, keys) -> launchOnCores(worker, keys, division.estimates().get(worker)));
+    division
+        .shares()
+        .forEach((worker, keys) -> launchOnCores(worker, keys, division.estimates().get(worker)));
     KeyRanges rest = KeyRouting.rest(ranges, division);
     if (!rest.isEmpty()) {
       send(rest);
@@ -328,7 +330,9 @@ final class Dispatch implements BatchSource {
   }
 
   private void launch(Division division) {
-    division.shares().forEach((worker, keys) -> launch(worker, keys, division.estimates().get(worker)));
+    division
+        .shares()
+        .forEach((worker, keys) -> launch(worker, keys, division.estimates().get(worker)));
   }
 
   private void launch(String worker, KeyRanges ranges) {
@@ -341,7 +345,8 @@ final class Dispatch implements BatchSource {
         new TaskAttempt(scope, meter, backpressure, template.streams(), worker, ranges, news::add);
     attempt.start(
         crashLimit.methodFor(ranges),
-        scope.task(template, ranges, estimate.millis(), crashLimit.hasSeenLoss(ranges)), estimate);
+        scope.task(template, ranges, estimate.millis(), crashLimit.hasSeenLoss(ranges)),
+        estimate);
     running.add(attempt);
     meter.addTask();
     scope.throwIfCancelled();

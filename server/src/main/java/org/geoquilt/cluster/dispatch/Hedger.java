@@ -30,7 +30,9 @@ final class Hedger {
   /** A task that has been quiet for longer than this may be stuck, and needs its rivals. */
   private static final long AT_WORK_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A mirror has room for a hedge if the attempt has waited so many times that mirror's backlog. */
+  /**
+   * A mirror has room for a hedge if the attempt has waited so many times that mirror's backlog.
+   */
   private static final int WAITED_PER_BACKLOG = 4;
 
   private final PeerMonitor peers;
@@ -199,7 +201,8 @@ final class Hedger {
               : timely;
       boolean isOnlyBehind =
           health.usable().contains(attempt.worker) && !health.isolated().contains(attempt.worker);
-      if (!hedge(attempt, better, isOnlyBehind, _ -> true) && !health.usable().contains(attempt.worker)) {
+      if (!hedge(attempt, better, isOnlyBehind, _ -> true)
+          && !health.usable().contains(attempt.worker)) {
         if (hung.contains(attempt.worker)) {
           leftWithHungReplica |=
               !hedge(attempt, Sets.difference(routing.everyReplica(), hung), false, _ -> true);
@@ -226,7 +229,8 @@ final class Hedger {
    * @param needsRoom whether its worker will answer in the end, so that a second task in a queue as
    *     long would only add to an overload
    */
-  private boolean hedge(TaskAttempt attempt, Set<String> better, boolean needsRoom, IntPredicate affordable) {
+  private boolean hedge(
+      TaskAttempt attempt, Set<String> better, boolean needsRoom, IntPredicate affordable) {
     KeyRanges uncovered = attempt.ranges;
     for (TaskAttempt other : running) {
       if (other.ranges.intersects(uncovered) && better.contains(other.worker)) {

@@ -101,9 +101,7 @@ final class KeyRouting {
       return divide(ranges);
     }
     Function<String, ReplicaLoad> loads =
-        peers
-            .loads(choosesFreely())
-            .andThen(load -> new ReplicaLoad(0, load.handicap(), 0));
+        peers.loads(choosesFreely()).andThen(load -> new ReplicaLoad(0, load.handicap(), 0));
     return ReplicaSelector.divide(
         layout, ranges, peers.health().usable(), failed, new Terms(loads, compactWeight));
   }
@@ -129,7 +127,11 @@ final class KeyRouting {
   /** Among as few of some workers as can read the keys. */
   Division divideAmong(Set<String> workers, KeyRanges ranges) {
     return ReplicaSelector.divide(
-        layout, ranges, workers, failed, new Terms(peers.loads(false), Double.POSITIVE_INFINITY, costs::millisPerShare));
+        layout,
+        ranges,
+        workers,
+        failed,
+        new Terms(peers.loads(false), Double.POSITIVE_INFINITY, costs::millisPerShare));
   }
 
   /** Returns those of the workers that should be through their backlogs within this time. */

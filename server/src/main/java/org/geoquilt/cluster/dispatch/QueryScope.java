@@ -276,8 +276,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > 0) {
       return new KeyRouting(layout(), Double.POSITIVE_INFINITY, dispatcher.peers());
     }
-    KeyRouting routing = new KeyRouting(
-        layout(), narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(), dispatcher.peers());
+    KeyRouting routing =
+        new KeyRouting(
+            layout(),
+            narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(),
+            dispatcher.peers());
     if (ignoresLoad) {
       routing.ignoreLoad();
     }
@@ -294,7 +297,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return origin.depth > 0 ? TaskEstimate.OF_QUESTION : ofKeys;
   }
 
-  final Task task(TaskTemplate template, KeyRanges ranges, double expectedMillis, boolean acknowledge) {
+  final Task task(
+      TaskTemplate template, KeyRanges ranges, double expectedMillis, boolean acknowledge) {
     return new Task(
         origin.query,
         origin.principal,

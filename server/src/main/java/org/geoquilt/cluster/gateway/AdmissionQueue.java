@@ -113,7 +113,9 @@ final class AdmissionQueue {
     }
   }
 
-  /** A query that would run out of time in the queue is spared the wait, and the workers its work. */
+  /**
+   * A query that would run out of time in the queue is spared the wait, and the workers its work.
+   */
   private static void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
     if (user.queued.isEmpty()) {
       return;

@@ -17,7 +17,13 @@ import org.geoquilt.plan.Plan;
  * @param evenShares whether mirrors get equal parts of their region, however slow or busy they are
  */
 public record QueryRequest(
-    Plan plan, Snapshot snapshot, Client client, String sql, ExchangeLimits exchangeLimits, Duration timeLimit, boolean evenShares) {
+    Plan plan,
+    Snapshot snapshot,
+    Client client,
+    String sql,
+    ExchangeLimits exchangeLimits,
+    Duration timeLimit,
+    boolean evenShares) {
   public static final Duration NO_TIME_LIMIT = ChronoUnit.FOREVER.getDuration();
 
   /** The session that asks. */

@@ -85,7 +85,9 @@ final class PeerLoad {
     }
   }
 
-  /** Returns, for each core, this node's unfinished tasks and what is likely left of the others'. */
+  /**
+   * Returns, for each core, this node's unfinished tasks and what is likely left of the others'.
+   */
   synchronized double backlogMillis(long now) {
     double afterglow = crowd(now) > 0 ? AFTERGLOW * endedMillis.at(now) : 0;
     return (outstandingMillis + othersMillis.at(now) + afterglow) / cores;

@@ -24,10 +24,11 @@ import org.geoquilt.runtime.AllocationMeter;
  *
  * <ul>
  *   <li>Among short queries the oldest goes first. That gives the shortest worst wait, and has all
- *       workers busy with the same query at about the same time. But one that has had much CPU time counts as younger. A task that may still prove small
- *       passes the others once it has waited noticeably. A user who has had a full turn goes to the
- *       back, with all that user's queries. The first milliseconds of a narrow query, such as a
- *       map's window, pass all others at once, in an express lane that gets at most half the time.
+ *       workers busy with the same query at about the same time. But one that has had much CPU time
+ *       counts as younger. A task that may still prove small passes the others once it has waited
+ *       noticeably. A user who has had a full turn goes to the back, with all that user's queries.
+ *       The first milliseconds of a narrow query, such as a map's window, pass all others at once,
+ *       in an express lane that gets at most half the time.
  *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
  *       to each query in inverse proportion to what it has had. But the eldest query gets at least
  *       a third, or a stream of newcomers would starve it.

@@ -134,7 +134,8 @@ public final class StatementQueries {
             settings.get(Setting.APPLICATION_NAME)),
         context.text(),
         ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))),
-        cancellation.timeLeft().filter(_ -> !declaring).orElse(QueryRequest.NO_TIME_LIMIT), settings.wantsEvenShares());
+        cancellation.timeLeft().filter(_ -> !declaring).orElse(QueryRequest.NO_TIME_LIMIT),
+        settings.wantsEvenShares());
   }
 
   private void noteCopies(Plan plan) {

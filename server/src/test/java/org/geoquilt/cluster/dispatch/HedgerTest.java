@@ -140,7 +140,8 @@ class HedgerTest {
   void testSharesOfLargeWorkIgnoreContention() {
     workers.layout = ScriptedWorkers.layout(_ -> List.of(name(0), name(1), name(2)));
     try (GatewayScope mirrored = workers.newQuery()) {
-      WorkerLoad contended = new WorkerLoad(new WorkerLoad.Backlog(0, 1000, 1), 1, false, 0, Set.of());
+      WorkerLoad contended =
+          new WorkerLoad(new WorkerLoad.Backlog(0, 1000, 1), 1, false, 0, Set.of());
       workers
           .layout
           .workers()
@@ -157,7 +158,10 @@ class HedgerTest {
     for (int waiting : new int[] {0, 1000}) {
       try (GatewayScope alone = workers.newQuery()) {
         WorkerLoad.Backlog backlog = new WorkerLoad.Backlog(0, waiting, 4);
-        alone.dispatcher().peers().heardFrom(name(0), new WorkerLoad(backlog, 1, false, 0, Set.of()));
+        alone
+            .dispatcher()
+            .peers()
+            .heardFrom(name(0), new WorkerLoad(backlog, 1, false, 0, Set.of()));
 
         assertThat(DispatchTest.rows(alone.delegate(KeyRanges.ALL, blocking)))
             .isEqualTo(LongStream.range(0, CELLS.size()).boxed().toList());

@@ -113,7 +113,8 @@ class AdmissionTest {
   }
 
   @Test
-  void testQueriesThatAwaitNoWorkerFreeTheirPlaces() throws ExecutionException, InterruptedException {
+  void testQueriesThatAwaitNoWorkerFreeTheirPlaces()
+      throws ExecutionException, InterruptedException {
     fillPlaces(Admission.MOST_RUNNING);
     Future<?> entry = queued(query("ann"));
     now.set(AdmissionQueue.PLACE_LEASE.toNanos() + 1);
