@@ -184,6 +184,11 @@ public final class Catalog implements AutoCloseable {
     return versions.layoutAt(version);
   }
 
+  /** Whether what is committed here outlives this process, which it does not in a rehearsal. */
+  public boolean isDurable() {
+    return entries.store().isDurable();
+  }
+
   /** Whether this node has a session with the catalog just now. It never waits. */
   public boolean isConnected() {
     return entries.store().session() != 0;

@@ -6,6 +6,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.DoubleAdder;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.cluster.controller.DiskSurvey;
 import org.geoquilt.cluster.gateway.QueryDriver;
@@ -42,26 +44,29 @@ public final class Gateway {
 
   private static final Duration GRANTS_PAUSE = Duration.ofSeconds(1);
 
+  /** With fewer rows than this, even cold code answers quickly. */
+  private static final long MANY_ROWS = 250_000;
+
   private Gateway() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
-  public static void start(
+  public static DressRehearsal.Demand start(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     GatewayWarmUp.begin();
-    join(node, false, clients, console);
+    return join(node, false, clients, console);
   }
 
   /** The same, beside a coordinator whose ZooKeeper server is the first of the node's list. */
-  public static void startBeside(
+  public static DressRehearsal.Demand startBeside(
       Node node, InetSocketAddress clients, Optional<InetSocketAddress> console) {
     GatewayWarmUp.begin();
     NodeOptions options = node.options();
     // Until then the others may have another history, which this machine must not remember.
     Coordinator.awaitVote(node, options.catalog().split(",", 2)[0]);
-    join(node, true, clients, console);
+    return join(node, true, clients, console);
   }
 
-  private static void join(
+  private static DressRehearsal.Demand join(
       Node node,
       boolean besideFirstServer,
       InetSocketAddress clients,
@@ -83,14 +88,19 @@ public final class Gateway {
     }
     node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
-    long incarnation = ThreadLocalRandom.current().nextLong();
-    serve(node, incarnation, clients, console);
-    membership.join(Member.Role.GATEWAY, incarnation);
+    return serve(node, membership, clients, console).demand;
   }
 
-  private static void serve(
-      Node node, long incarnation, InetSocketAddress clients, Optional<InetSocketAddress> console) {
+  /** A gateway that serves: where its clients connect, and what they ask of it. */
+  record Serving(int port, DressRehearsal.Demand demand) {}
 
+  /** Starts the services of a node that has connected to its catalog, and then joins. */
+  static Serving serve(
+      Node node,
+      Membership membership,
+      InetSocketAddress clients,
+      Optional<InetSocketAddress> console) {
+    long incarnation = ThreadLocalRandom.current().nextLong();
     Catalog catalog = node.catalog();
     node.retryUntil(
         () -> {
@@ -121,7 +131,12 @@ public final class Gateway {
     node.repeat("keep row locks", GatewayLocks.TICK, locks::maintainKeeper);
     node.repeat("announce table locks", GatewayLocks.TICK, locks::maintainFastPaths);
     GatewayMetrics metrics = new GatewayMetrics(node.metrics());
-    driver.reportTo(metrics::queryEnded);
+    DoubleAdder workMillis = new DoubleAdder();
+    driver.reportTo(
+        query -> {
+          metrics.queryEnded(query);
+          workMillis.add(query.gatewayCpuMillis());
+        });
     Backends backends = new Backends(node.name(), node.client(), driver::otherGateways);
     backends.serveOn(node.server());
     var sweeper = new TemporaryTableSweeper(catalog, loads, node.name(), incarnation);
@@ -142,11 +157,17 @@ public final class Gateway {
         node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     GatewayWarmUp.await();
     new QueryReplay(catalog, driver).runIfBusy();
-    serveClients(node, clients, tls, services);
+    int port = serveClients(node, clients, tls, services);
     console.ifPresent(address -> serveConsole(node, address, tls, services));
+    membership.join(Member.Role.GATEWAY, incarnation);
+    return new Serving(
+        port,
+        new DressRehearsal.Demand(
+            () -> Duration.ofMillis(workMillis.longValue()),
+            () -> catalog.latest().tables().stream().mapToLong(Table::rows).sum() >= MANY_ROWS));
   }
 
-  private static void serveClients(
+  private static int serveClients(
       Node node,
       InetSocketAddress clients,
       Optional<Certificates.ServerTls> tls,
@@ -155,6 +176,7 @@ public final class Gateway {
       PgServer server = node.own(PgServer.start(clients, tls, services));
       node.finishesBy(server::finish);
       node.metrics().gauge("clients", "Connections that have logged in.", server::clients);
+      return server.port();
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot listen for clients on " + clients, failure);
     }

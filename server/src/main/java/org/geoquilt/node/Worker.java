@@ -11,6 +11,7 @@ import org.geoquilt.cluster.controller.DiskSurvey;
 import org.geoquilt.cluster.controller.SizeSurvey;
 import org.geoquilt.cluster.controller.WeightSurvey;
 import org.geoquilt.cluster.health.CachedClusterDirectory;
+import org.geoquilt.cluster.health.SlowStart;
 import org.geoquilt.cluster.replication.LayerService;
 import org.geoquilt.cluster.replication.RimFetch;
 import org.geoquilt.cluster.replication.SegmentService;
@@ -38,9 +39,14 @@ public final class Worker {
   private Worker() {}
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
-  public static void start(Node node) {
+  public static DressRehearsal.Demand start(Node node) {
     Thread.ofPlatform().daemon().name("warm-up").start(Expressions::warmUp);
     node.connect();
+    return serve(node);
+  }
+
+  /** The same, for a node that has connected to its catalog. */
+  static DressRehearsal.Demand serve(Node node) {
     SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
     CallerFence fence = new CallerFence(node, store.incarnation());
@@ -101,6 +107,8 @@ public final class Worker {
     node.finishesBy(node.server()::finish);
     warmUp.start(node.server(), () -> membership.join(Member.Role.WORKER, store.incarnation()));
     fence.noteMembers();
+    return new DressRehearsal.Demand(
+        tasks::cpu, () -> store.bytes() >= SlowStart.LEAST_STORED_BYTES);
   }
 
   private static void checkDisk(Node node, TaskService tasks) {

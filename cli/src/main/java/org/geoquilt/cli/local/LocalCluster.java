@@ -26,6 +26,7 @@ import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.node.DressRehearsal;
 import org.geoquilt.node.NodeStatus;
 import org.geoquilt.node.Relocation;
 import org.geoquilt.node.command.ClientPorts;
@@ -225,7 +226,11 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     Machine machine = Machine.current();
     JvmSize gateway = machine.coordinator(shape.ensemble().size(), shape.workerPorts().size());
+    List<String> gatewayOptions = new ArrayList<>(gateway.gatewayOptions());
     List<String> worker = workerOptions(machine, shape.workerPorts().size(), request);
+    String rehearsal = rehearsalOption(machine, shape);
+    gatewayOptions.add(rehearsal);
+    worker.add(rehearsal);
     if (request.forceRecover) {
       processes.stop(Optional.ofNullable(processes.running().get(request.only)).stream().toList());
     }
@@ -243,7 +248,7 @@ public final class LocalCluster {
         if (shape.coordinators().contains(node)) {
           startup.add(node, processes.start(node, gateway.coordinatorOptions(), arguments));
         } else if (shape.gateways().contains(node)) {
-          startup.add(node, processes.start(node, gateway.gatewayOptions(), arguments));
+          startup.add(node, processes.start(node, gatewayOptions, arguments));
         } else if (shape.workerPorts().size() < DenseWorkers.LEAST_WORKERS) {
           startup.add(node, processes.start(node, worker, arguments));
         } else {
@@ -253,6 +258,18 @@ public final class LocalCluster {
         startup.add(node, running.get(node));
       }
     }
+  }
+
+  /**
+   * Most local clusters are small and brief, so their nodes rehearse only once there are large
+   * tables, and only if each has a processor for it.
+   */
+  private static String rehearsalOption(Machine machine, ClusterTopology shape) {
+    boolean hasRoom = shape.workers().size() + shape.gateways().size() <= machine.processors();
+    return "-D"
+        + DressRehearsal.CUE_PROPERTY
+        + "="
+        + (hasRoom ? DressRehearsal.Cue.LARGE_TABLES : DressRehearsal.Cue.NEVER);
   }
 
   private static List<String> workerOptions(Machine machine, int workers, Request request) {

@@ -1,10 +1,6 @@
 package org.geoquilt.cluster.warmup;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -12,27 +8,15 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
-import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.store.SegmentRefs;
-import org.geoquilt.storage.store.SegmentStore;
-import org.geoquilt.storage.write.PartFacts;
-import org.geoquilt.storage.write.PartSorter;
-import org.geoquilt.storage.write.SegmentMerger;
 import org.geoquilt.tiling.Layout;
-import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
-/** Makes three tables, in a square of one degree, that take joins down their usual paths. */
+/** Describes three tables in a square of one degree, which a starting gateway plans joins of. */
 final class WarmUpTables {
   /** Uneven, and some on the same spot. */
   static final long POINTS = 1;
@@ -55,29 +39,13 @@ final class WarmUpTables {
   /** Numbers and days are below this. */
   static final int VALUES = 1000;
 
-  private static final int POINTS_A_PART = 60_000;
-  private static final int CELLS_A_SIDE = 60;
-  private static final int PATCHES_A_PART = 600;
-  private static final int GIANT_VERTICES = 30_000;
+  static final int POINTS_A_PART = 60_000;
+  static final int CELLS_A_SIDE = 60;
+  static final int PATCHES_A_PART = 600;
 
-  private final SegmentStore store;
-  private final Path scratch;
-  private final RandomGenerator random;
-  private long lastPart;
+  private WarmUpTables() {}
 
-  WarmUpTables(SegmentStore store, Path scratch, RandomGenerator random) {
-    this.store = store;
-    this.scratch = scratch;
-    this.random = random;
-  }
-
-  /** Nearly all keys, less a stretch on the map, so that a task has an edge there. */
-  static KeyRanges someKeys(RandomGenerator random) {
-    long key = Grid.key(random.nextDouble(), random.nextDouble());
-    return KeyRanges.ALL.minus(KeyRanges.of(key, key + (1L << 36)));
-  }
-
-  /** The same tables as a gateway would know them, with no rows anywhere. */
+  /** Returns the tables as a gateway would know them, with no rows anywhere. */
   static Snapshot described() {
     Geometry shape = Geometries.factory(Geometries.WGS_84).toGeometry(new Envelope(0, 1, 0, 1));
     GeometrySummary shapes = GeometrySummary.of(shape, Presence.of(shape, 1));
@@ -93,99 +61,9 @@ final class WarmUpTables {
     return new Snapshot(0, tables, Layout.UNPLACED);
   }
 
-  Snapshot create() {
-    Part points = merge(add(POINTS_A_PART, _ -> point()), add(POINTS_A_PART, _ -> point()));
-    Part patches = add(PATCHES_A_PART, row -> row == 0 ? giant() : patch());
-    List<Table> tables =
-        List.of(
-            table(POINTS, points, add(POINTS_A_PART / 20, _ -> point())),
-            table(CELLS, add(CELLS_A_SIDE * CELLS_A_SIDE, this::cell)),
-            table(PATCHES, patches, add(PATCHES_A_PART / 20, _ -> patch())));
-    return new Snapshot(0, tables, Layout.UNPLACED);
-  }
-
-  private static Table table(long id, Part... parts) {
+  static Table table(long id, Part... parts) {
     List<Column> columns =
         IntStream.range(0, TYPES.size()).mapToObj(i -> new Column("c" + i, TYPES.get(i))).toList();
     return new Table(id, "t" + id, columns, List.of(parts));
-  }
-
-  private Part add(int rows, IntFunction<Geometry> geometry) {
-    try (PartSorter spool =
-        new PartSorter(
-            ++lastPart, new SegmentSchema(TYPES, GEOMETRY), Volume.of(scratch), (_, _) -> {})) {
-      for (int from = 0; from < rows; from += Batch.TARGET_ROWS) {
-        List<Object[]> batch = new ArrayList<>();
-        for (int row = from; row < Math.min(rows, from + Batch.TARGET_ROWS); row++) {
-          long number = (long) Math.pow(VALUES, random.nextDouble());
-          String name = "name " + random.nextInt(5);
-          batch.add(
-              new Object[] {
-                (long) row, number, random.nextLong(VALUES), name, geometry.apply(row)
-              });
-        }
-        spool.append(Batch.ofRows(TYPES, batch));
-      }
-      PartFacts facts = spool.finish();
-      store.add(lastPart, out -> spool.writeSegment(KeyRanges.ALL, out));
-      return new Part(lastPart, false, rows, KeyRanges.ALL, facts.geometry());
-    }
-  }
-
-  private Part merge(Part one, Part other) {
-    PartIdentity merged = PartIdentity.outsideAnyCluster(++lastPart);
-    try (SegmentRefs refs = store.newRefs()) {
-      List<SegmentFile> files =
-          List.of(refs.files(one.id()).getFirst(), refs.files(other.id()).getFirst());
-      store.add(
-          lastPart,
-          out ->
-              SegmentMerger.write(
-                  merged, KeyRanges.ALL, files, List.of(), Volume.of(scratch), out, () -> {}));
-    }
-    return new Part(
-        lastPart,
-        false,
-        one.rows() + other.rows(),
-        KeyRanges.ALL,
-        one.geometry().merge(other.geometry()));
-  }
-
-  private Geometry point() {
-    int kind = random.nextInt(20);
-    double spread = kind == 0 ? 0 : kind < 6 ? 0.02 : 1;
-    return Geometries.point(around(spread), around(spread), Geometries.WGS_84);
-  }
-
-  private double around(double spread) {
-    return 0.5 + spread * (random.nextDouble() - 0.5);
-  }
-
-  private Geometry cell(int row) {
-    int column = row % CELLS_A_SIDE;
-    int line = row / CELLS_A_SIDE;
-    double side = 1.0 / CELLS_A_SIDE;
-    return ring((column + 0.5) * side, (line + 0.5) * side, 0.55 * side, 8, 0.1);
-  }
-
-  private Geometry patch() {
-    double radius = 0.005 * Math.exp(random.nextDouble(2.5));
-    double spread = random.nextBoolean() ? 0.2 : 1;
-    return ring(around(spread), around(spread), radius, (int) (5000 * radius), 0.2);
-  }
-
-  private Geometry giant() {
-    return ring(0.3, 0.3, 0.25, GIANT_VERTICES, 0.002);
-  }
-
-  private Geometry ring(double x, double y, double radius, int vertices, double raggedness) {
-    Coordinate[] ring = new Coordinate[vertices + 1];
-    for (int vertex = 0; vertex < vertices; vertex++) {
-      double angle = 2 * Math.PI * vertex / vertices;
-      double reach = radius * (1 + random.nextDouble(-raggedness, raggedness));
-      ring[vertex] = new Coordinate(x + reach * Math.cos(angle), y + reach * Math.sin(angle));
-    }
-    ring[vertices] = ring[0];
-    return Geometries.factory(Geometries.WGS_84).createPolygon(ring);
   }
 }

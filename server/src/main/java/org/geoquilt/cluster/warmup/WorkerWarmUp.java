@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -39,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * Decides when a worker warms up, and for how long: after its start, before a bulk load is
  * acknowledged, and before a move is cut over. Each time it builds the likely indexes, and then
  * rehearses: it runs tasks on its own rows, and discards their output. Those are the tasks that its
- * mirrors have lately run, or else made-up ones. Thread-safe. See journal/warm-starts.md.
+ * mirrors have lately run, or else made-up ones. Compiling before there are rows is the job of the
+ * node's dress rehearsal. Thread-safe. See journal/warm-starts.md.
  */
 public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /**
@@ -78,16 +78,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /** Real tasks that have run for this long have had their code compiled. */
   private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
 
-  private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration REPAIR_POLL = Duration.ofMillis(200);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
 
-  /** Workers that share a JVM share its compiled code. */
-  private static final AtomicBoolean COMPILED = new AtomicBoolean();
-
   private final String worker;
-  private final Volume home;
   private final SegmentStore store;
   private final TaskService tasks;
   private final RpcClient rpc;
@@ -101,7 +96,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private volatile boolean closed;
   private Thread background;
 
-  /** It keeps its files in subdirectories of the worker's home. */
+  /** It keeps its files in a subdirectory of the worker's home. */
   public WorkerWarmUp(
       String worker,
       Volume home,
@@ -111,7 +106,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       RpcClient rpc,
       Supplier<Snapshot> latest) {
     this.worker = worker;
-    this.home = home;
     this.store = store;
     this.tasks = tasks;
     this.rpc = rpc;
@@ -156,7 +150,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
         () -> {
           first.run();
           if (enabled) {
-            attempt("compiling", this::compileWhileIdle);
             attempt("indexing", () -> prebuilder.keepWarm(tasks::isBusy, this::requireOpen));
           }
         };
@@ -182,7 +175,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       tasks.slowStart().release(System.nanoTime());
     }
     LOG.info("ready for queries after {} ms", millisSince(began));
-    if (enabled && !COMPILED.get()) {
+    if (enabled && !hasReplayed) {
       LockSupport.parkNanos(closed ? 0 : START_OF_TRAFFIC.toNanos());
       attempt(
           "rehearsing",
@@ -298,7 +291,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   private void replay(
       List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
-    COMPILED.set(true);
     hasReplayed = true;
     new Rehearsal(tasks, store, snapshot, keys)
         .run(
@@ -312,23 +304,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       LikelyQueries queries = LikelyQueries.of(snapshot, refs, new SplittableRandom(1));
       new Rehearsal(tasks, store, () -> snapshot, keys)
           .run(queries::tasks, ROUNDS_TO_COMPILE, checkpoint);
-    }
-  }
-
-  private void compileWhileIdle() {
-    if (!COMPILED.getAndSet(true)) {
-      Duration[] realWork = {Duration.ZERO};
-      Runnable awaitIdleness =
-          () -> {
-            while (!closed && isNew() && !tasks.cpu().equals(realWork[0])) {
-              realWork[0] = tasks.cpu();
-              LockSupport.parkNanos(PAUSE.toNanos());
-            }
-            requireOpen();
-            require(isNew() && !hasReplayed, "real tasks do that better");
-          };
-      new JitWarmUp(tasks).run(home.path().resolve("rehearsal"), awaitIdleness);
-      LOG.info("warmed up");
     }
   }
 

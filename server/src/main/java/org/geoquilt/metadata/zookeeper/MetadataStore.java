@@ -69,6 +69,11 @@ public interface MetadataStore extends AutoCloseable {
    */
   void watch(String path, Consumer<String> changed, Runnable missed);
 
+  /** Whether its entries outlive this process. Only those of a rehearsal do not. */
+  default boolean isDurable() {
+    return true;
+  }
+
   /** The current session, or 0 while there is no connection. It does not wait. */
   long session();
 

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.geoquilt.node.DressRehearsal;
 import org.geoquilt.node.Gateway;
 import org.geoquilt.node.Node;
 import picocli.CommandLine.Command;
@@ -61,11 +62,11 @@ public final class GatewayCommand extends NodeCommand {
     if (supervised) {
       Thread.ofPlatform().daemon().name("parent").start(GatewayCommand::dieWithParent);
     }
-    if (supervised && !outsideEnsemble) {
-      Gateway.startBeside(node, ports.clients(node), ports.console(node));
-    } else {
-      Gateway.start(node, ports.clients(node), ports.console(node));
-    }
+    DressRehearsal.schedule(
+        node,
+        supervised && !outsideEnsemble
+            ? Gateway.startBeside(node, ports.clients(node), ports.console(node))
+            : Gateway.start(node, ports.clients(node), ports.console(node)));
   }
 
   /** On a machine that runs out of memory, Linux then takes this process before a coordinator. */

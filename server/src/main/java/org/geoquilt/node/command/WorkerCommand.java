@@ -2,6 +2,7 @@ package org.geoquilt.node.command;
 
 import com.google.common.net.HostAndPort;
 import java.util.List;
+import org.geoquilt.node.DressRehearsal;
 import org.geoquilt.node.Node;
 import org.geoquilt.node.Worker;
 import picocli.CommandLine.Command;
@@ -40,6 +41,6 @@ public final class WorkerCommand extends NodeCommand {
     if (sharedDisk) {
       node.leaveRoomForCatalog();
     }
-    Worker.start(node);
+    DressRehearsal.schedule(node, Worker.start(node));
   }
 }

@@ -43,7 +43,9 @@ record TransactionCommit(
     try {
       LoadRecord stored = load.commit(request, queries);
       locks.noteCommit(stored.version(), load.successors());
-      LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
+      if (services.catalog().isDurable()) {
+        LOG.info("{} is version {}, with {} rows", name, stored.version(), stored.rows());
+      }
       services.activity().loaded(stored.rows());
     } catch (SqlException e) {
       if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {

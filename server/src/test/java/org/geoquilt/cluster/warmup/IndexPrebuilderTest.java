@@ -44,7 +44,7 @@ class IndexPrebuilderTest {
   @Test
   void workThatWasStoppedIsTakenUpAgainAndNotRepeated() {
     try (SegmentStore store = SegmentStore.open(directory)) {
-      Snapshot map = new WarmUpTables(store, directory, new SplittableRandom(1)).create();
+      Snapshot map = new MadeUpSegments(store, directory, new SplittableRandom(1)).create();
       DerivedDataCache cache = new DerivedDataCache(1 << 30, 0, Duration.ofMinutes(1));
       IndexPrebuilder prebuilder = new IndexPrebuilder("worker", store, cache, () -> map);
       AtomicInteger first = new AtomicInteger();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A worker only logs that its warm-up failed, so nothing else would notice. */
-class JitWarmUpTest {
+class MadeUpQueriesTest {
   @TempDir Path directory;
 
   @Test
@@ -38,9 +39,6 @@ class JitWarmUpTest {
       // Without a directory, a task that asked for another worker would fail.
       TaskService tasks = new TaskService("worker", real, rpc, null, memory, 1);
       tasks.serveOn(server);
-      new JitWarmUp(tasks).runOnNewMap(directory.resolve("warm-up"), () -> {});
-      assertThat(tasks.cpu()).isZero();
-      assertThat(real.inventory(0).bytes()).isZero();
       runLikelyQueries(tasks, real);
       assertThat(tasks.cpu()).isZero();
       assertThat(tasks.recentTasks()).isEmpty();
@@ -49,13 +47,13 @@ class JitWarmUpTest {
 
   private void runLikelyQueries(TaskService tasks, SegmentStore store) {
     SplittableRandom random = new SplittableRandom(1);
-    Snapshot map = new WarmUpTables(store, directory, random).create();
+    Snapshot map = new MadeUpSegments(store, directory, random).create();
     try (SegmentRefs refs = store.newRefs()) {
       List<Plan> plans = LikelyQueries.of(map, refs, random).tasks();
 
       assertThat(plans).hasSize(8);
       plans.forEach(
-          plan -> tasks.runWarmUpTask(store, map, plan, KeyRanges.ALL, JitWarmUp.TASK_LIMIT));
+          plan -> tasks.runWarmUpTask(store, map, plan, KeyRanges.ALL, Duration.ofMinutes(10)));
     }
   }
 

@@ -1,0 +1,1 @@
+# Rehearsing on a miniature cluster

@@ -1,0 +1,191 @@
+package org.geoquilt.node;
+
+import com.google.common.util.concurrent.Futures;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.geoquilt.cluster.warmup.IdleCores;
+import org.geoquilt.cluster.warmup.PracticeWorkload;
+import org.geoquilt.cluster.warmup.WorkerWarmUp;
+import org.geoquilt.security.Certificates;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * JIT warm-up of a whole node: it runs a {@link PracticeWorkload} on a {@link MiniatureCluster} in
+ * its own process, so that the code of queries and loads is compiled before users need it.
+ *
+ * <p>Nobody waits for it. It uses only time in which the node has no queries and its machine has
+ * idle cores, and a failure costs only speed. See journal/dress-rehearsal.md.
+ */
+public final class DressRehearsal {
+  /** When a node begins to rehearse. */
+  public enum Cue {
+    START,
+    LARGE_TABLES,
+    NEVER
+  }
+
+  /** A system property that names the {@link Cue}. A node that has its own machine has none. */
+  public static final String CUE_PROPERTY = "geoquilt.rehearsalCue";
+
+  /** The miniature cluster's rows, and the classes of the other kinds of node, need room. */
+  private static final long LEAST_HEAP_BYTES = 1280 << 20;
+
+  /** Two groups of mirrors have a border between them. */
+  private static final int WORKERS = 6;
+
+  private static final int ROUNDS = 30;
+
+  /** A node whose users have had this much of its time has had its code compiled for them. */
+  private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
+
+  /** The miniature cluster is not kept for longer, however often it has had to give way. */
+  private static final Duration LIMIT = Duration.ofMinutes(5);
+
+  /** After each such amount of real work it pauses, so a trickle of queries does not stop it. */
+  private static final Duration NOTABLE_WORK = Duration.ofMillis(50);
+
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration BRIEF_PAUSE = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(DressRehearsal.class);
+
+  /**
+   * What users ask of a node.
+   *
+   * @param work the processor time that their queries have taken so far
+   * @param hasLargeTables whether there are so many rows that cold code would be felt
+   */
+  public record Demand(Supplier<Duration> work, BooleanSupplier hasLargeTables) {}
+
+  private final Node node;
+  private final Demand demand;
+  private volatile Duration seenWork = Duration.ZERO;
+
+  private DressRehearsal(Node node, Demand demand) {
+    this.node = node;
+    this.demand = demand;
+  }
+
+  /** Returns at once. Call it once in a process, for a node that serves. */
+  public static void schedule(Node node, Demand demand) {
+    Thread.ofPlatform().daemon().name("rehearsal").start(new DressRehearsal(node, demand)::attempt);
+  }
+
+  private void attempt() {
+    try {
+      Path directory = node.path("rehearsal");
+      MiniatureCluster.delete(directory);
+      Cue cue = Cue.valueOf(System.getProperty(CUE_PROPERTY, Cue.START.name()));
+      if (cue == Cue.NEVER
+          || Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
+          || Boolean.getBoolean(WorkerWarmUp.SKIP_PROPERTY)) {
+        return;
+      }
+      await(cue);
+      long began = System.nanoTime();
+      Runnable checkpoint =
+          () -> {
+            giveWayToUsers();
+            require(System.nanoTime() - began < LIMIT.toNanos(), "its time is up");
+          };
+      LOG.info("{} rehearses on a miniature cluster, whose nodes log here too", node.name());
+      run(
+          directory,
+          node.options().certificates(),
+          ROUNDS,
+          checkpoint,
+          () -> awaitIdleCores(checkpoint));
+      // Users would otherwise wait for the full collection that frees the miniature cluster.
+      System.gc();
+      LOG.info("warmed up in {} ms", Duration.ofNanos(System.nanoTime() - began).toMillis());
+    } catch (CancellationException e) {
+      LOG.info("stopped rehearsing: {}", e.getMessage());
+    } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
+      LOG.info("gave up rehearsing: {}", e.toString());
+    }
+  }
+
+  private void await(Cue cue) {
+    do {
+      pause(PAUSE);
+    } while (cue == Cue.LARGE_TABLES && !demand.hasLargeTables.getAsBoolean());
+    awaitIdleCores(this::giveWayToUsers);
+  }
+
+  /** The compilers' threads count as load, so this also lets them catch up. */
+  private void awaitIdleCores(Runnable checkpoint) {
+    checkpoint.run();
+    while (!IdleCores.areSpare()) {
+      pause(BRIEF_PAUSE);
+      checkpoint.run();
+    }
+  }
+
+  private void giveWayToUsers() {
+    pause(Duration.ZERO);
+    for (Duration work = demand.work.get();
+        work.minus(seenWork).compareTo(NOTABLE_WORK) > 0;
+        work = demand.work.get()) {
+      require(work.compareTo(WARM_ENOUGH) < 0, "real queries do that better");
+      seenWork = work;
+      pause(PAUSE);
+    }
+  }
+
+  private void pause(Duration time) {
+    require(node.pause(time), "the node is stopping");
+  }
+
+  private static void require(boolean mayGoOn, String otherwise) {
+    if (!mayGoOn) {
+      throw new CancellationException(otherwise);
+    }
+  }
+
+  /**
+   * Rehearses in this process, and throws if a statement fails. In each round one client reads
+   * while another writes, and then they change places.
+   *
+   * @param checkpoint called before each statement, by any thread; it may wait, or throw
+   * @param beforeRound may do the same
+   */
+  public static void run(
+      Path directory,
+      Optional<Certificates> certificates,
+      int rounds,
+      Runnable checkpoint,
+      Runnable beforeRound)
+      throws SQLException, IOException {
+    try (MiniatureCluster cluster = new MiniatureCluster(directory, certificates)) {
+      String url = cluster.start(WORKERS, checkpoint);
+      try (PracticeWorkload one = new PracticeWorkload(url, 0);
+          PracticeWorkload other = new PracticeWorkload(url, 1);
+          ExecutorService beside = Executors.newSingleThreadExecutor()) {
+        one.createTables(checkpoint);
+        for (int round = 0; round < rounds; round++) {
+          beforeRound.run();
+          PracticeWorkload reader = round % 2 == 0 ? one : other;
+          PracticeWorkload writer = round % 2 == 0 ? other : one;
+          reader.logInAgain();
+          Future<?> writing =
+              beside.submit(
+                  () -> {
+                    writer.write(checkpoint);
+                    return null;
+                  });
+          reader.read(checkpoint);
+          Futures.getChecked(writing, IOException.class);
+        }
+      }
+    }
+  }
+}
