@@ -21,6 +21,11 @@ record DenseWorkers(NodeProcesses processes, StartupWatch startup, List<String> 
 
   private static final long DUMP_LIMIT_SECONDS = 120;
 
+  /** A JVM refuses to start with both an archive of classes and an ahead-of-time cache. */
+  DenseWorkers {
+    usualOptions = usualOptions.stream().filter(each -> !each.startsWith("-XX:AOTCache=")).toList();
+  }
+
   /** Starts a worker. If there is no archive and it may wait, it is first run once to make one. */
   void start(String node, List<String> arguments, boolean mayWait)
       throws IOException, InterruptedException {

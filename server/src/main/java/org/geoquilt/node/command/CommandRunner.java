@@ -54,7 +54,7 @@ public final class CommandRunner {
         .getCommandSpec()
         .usageMessage()
         .footer(
-            "%n`./geoquilt test [--all]` runs the tests, and `./geoquilt release` makes the release archive.");
+            "%n`./geoquilt test [--all]` runs the tests, `./geoquilt prepare` makes the cache that nodes start from, and `./geoquilt release` makes the release archive.");
     return commands
         .registerConverter(Path.class, CommandRunner::localPath)
         .registerConverter(HostAndPort.class, HostAndPort::fromString)

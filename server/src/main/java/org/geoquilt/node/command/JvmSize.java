@@ -92,10 +92,23 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
     return options;
   }
 
+  /** The JVM that trains the {@link AotCache} must lay out its objects as the nodes do. */
+  static List<String> trainingOptions() {
+    List<String> options = new ArrayList<>(COMMON);
+    options.addAll(List.of("-XX:+UseG1GC", "-Xmx1g", "-XX:ActiveProcessorCount=2"));
+    return options;
+  }
+
   private List<String> options(String collector) {
     List<String> options = new ArrayList<>(COMMON);
     options.add("-XX:+Use" + collector + "GC");
     options.add("-Xmx" + heap);
+    // A crowded worker has no room for dead code, or for the classes of every kind of node.
+    if (heap.mebibytes() > CROWDED_HEAP) {
+      // Or the growth of code and classes would force full collections, on all mirrors together.
+      options.addAll(List.of("-XX:SweeperThreshold=60", "-XX:MetaspaceSize=192m"));
+      AotCache.ofThisBuild().ifPresent(cache -> options.addAll(cache.jvmOptions()));
+    }
     options.add("-XX:ActiveProcessorCount=" + threads);
     // With one carrier, a handler that waits for the disk would hold up all the others.
     options.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads));

@@ -144,6 +144,7 @@ public abstract class NodeCommand implements Callable<Integer> {
     try (StartWatchdog _ = new StartWatchdog(STUCK_START_LIMIT, NodeCommand::giveUp)) {
       node = startNode();
     }
+    AotCache.ofThisBuild().ifPresent(AotCache::makeWhenIdle);
     return node.awaitStop().isPresent() ? 1 : 0;
   }
 
