@@ -46,15 +46,21 @@ public final class Amortized<V> {
    * build that returns null is tried again at twice the price.
    */
   public void pay(int work, int price, Supplier<V> build, ToLongFunction<V> bytes) {
-    DerivedDataCache cache = context.memory().cache();
-    account =
-        account != null ? account : cache.value(segment, new AccountKey(key), Account::new, _ -> 0);
-    account.paid += work;
+    charge(work);
     if (context.takesFastPath(account.paid >= price << Math.min(account.builds, MOST_DOUBLINGS))) {
       account.paid = 0;
       account.builds++;
       V built = build.get();
-      value = built == null ? null : cache.value(segment, key, () -> built, bytes);
+      value =
+          built == null ? null : context.memory().cache().value(segment, key, () -> built, bytes);
     }
+  }
+
+  /** Counts such work, and leaves the build to a later payment. */
+  public void charge(int work) {
+    DerivedDataCache cache = context.memory().cache();
+    account =
+        account != null ? account : cache.value(segment, new AccountKey(key), Account::new, _ -> 0);
+    account.paid += work;
   }
 }

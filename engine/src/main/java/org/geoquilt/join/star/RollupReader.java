@@ -8,8 +8,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.data.codec.RecordCodec;
@@ -24,6 +26,7 @@ import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.Amortized;
@@ -54,13 +57,22 @@ final class RollupReader {
 
   private static final int MOST_TUPLES = 1 << 14;
 
-  /**
-   * A rollup is built after so many scans, plus up to {@link #SCANS_OF_SPREAD} more. The spread
-   * keeps any one query from building those of all chunks.
-   */
-  private static final int LEAST_SCANS = 3;
+  /** The tuples of the filter's columns and the keys together. More would leave too many cells. */
+  private static final int MOST_JOINT_TUPLES = 1 << 16;
 
-  private static final int SCANS_OF_SPREAD = 4;
+  /**
+   * Building a rollup costs as much as aggregating all its rows so many times, plus up to {@link
+   * #PASSES_OF_SPREAD} more. The spread keeps any one query from building those of all chunks.
+   */
+  private static final int LEAST_PASSES = 3;
+
+  private static final int PASSES_OF_SPREAD = 3;
+
+  /** Filtering so many rows costs as much as aggregating one. */
+  private static final int FILTERED_ROWS_A_ROW = 10;
+
+  /** The unit in which work is paid, in aggregated rows. */
+  private static final int ROWS_A_UNIT = 64;
 
   /** A rollup's key lists the deleted rows of its sides, so they must be few. */
   private static final int MOST_DELETED_SHAPES = 1 << 10;
@@ -99,8 +111,28 @@ final class RollupReader {
   private record JoinsKey(
       HashCode digest, List<Object> sides, List<Integer> keyColumns, List<Integer> summedColumns) {}
 
-  /** The totals of some of a split's chunks, and the rows that are left to scan. */
-  record Result(List<SlottedPoints> batches, RowRanges unread) {}
+  /**
+   * The totals of some of a split's chunks, and the rows that are left to scan.
+   *
+   * @param accounts of the rollups that are missing, by their chunk
+   */
+  record Result(
+      List<SlottedPoints> batches,
+      RowRanges unread,
+      int chunkRows,
+      Map<Integer, Amortized<Rollup>> accounts) {
+    Result(RowRanges unread) {
+      this(List.of(), unread, CHUNK_ROWS, Map.of());
+    }
+
+    /** Notes that so many rows of a block had to be aggregated. */
+    void charge(int block, int rows) {
+      Amortized<Rollup> account = accounts.get(block / (chunkRows / BlockRows.SIZE));
+      if (account != null) {
+        account.charge(rows / ROWS_A_UNIT);
+      }
+    }
+  }
 
   RollupReader(Scan plan, TaskContext context) {
     this(plan, Expr.TRUE, context);
@@ -121,14 +153,12 @@ final class RollupReader {
       Supplier<RowRanges> wanted,
       Supplier<RowRanges> joinable) {
     if (!needs.suffice || !suits(scan, joins)) {
-      return new Result(List.of(), wanted.get());
+      return new Result(wanted.get());
     }
     Optional<DeletedRows> hidden = HiddenRows.ifKnown(plan, scan.segment, context);
     RollupReader reader = hidden.isPresent() ? withoutGuard() : this;
     RollupInput input = reader.inputOf(scan, hidden, joins.edges(), needs);
-    return input == null
-        ? new Result(List.of(), wanted.get())
-        : reader.read(input, needs, wanted, joinable);
+    return input == null ? new Result(wanted.get()) : reader.read(input, needs, wanted, joinable);
   }
 
   /**
@@ -155,7 +185,11 @@ final class RollupReader {
     }
     PackedTuples dimensions = PackedTuples.of(plan, filteredColumns, scan.segment, MOST_TUPLES);
     PackedTuples keys = PackedTuples.of(plan, needs.keyColumns, scan.segment, MOST_TUPLES);
-    if (dimensions == null || keys == null) {
+    List<Integer> both =
+        PlanBuilder.concat(filteredColumns, needs.keyColumns).stream().distinct().toList();
+    if (dimensions == null
+        || keys == null
+        || PackedTuples.of(plan, both, scan.segment, MOST_JOINT_TUPLES) == null) {
       return null;
     }
     List<ShapeCodes> coded = new ArrayList<>();
@@ -181,21 +215,30 @@ final class RollupReader {
     RowRanges atHome = scan.atHomeUnfiltered(context.ranges(), List.of());
     BitSet unread = atHome.groups(chunkRows);
     List<SlottedPoints> batches = new ArrayList<>();
+    Map<Integer, Amortized<Rollup>> accounts = new HashMap<>();
     for (int chunk = unread.nextSetBit(0); chunk >= 0; chunk = unread.nextSetBit(chunk + 1)) {
       BitSet only = new BitSet();
       only.set(chunk);
-      IntList rows = atHome.within(only, chunkRows).bounds();
+      RowRanges own = atHome.within(only, chunkRows);
+      IntList rows = own.bounds();
       int[] deleted = deletedAmong(rows, scan);
       Key key = new Key(joinsKey, rows, deleted.length / DELETIONS_A_ROLLUP);
-      Rollup rollup =
-          find(
-              scan,
-              key,
-              chunk,
-              () ->
-                  new RollupBuilder(input, deleted)
-                      .build(
-                          (hasChain ? atHome : joinable.get()).within(only, chunkRows), context));
+      Amortized<Rollup> account = new Amortized<>(context, scan.segment, key, Rollup.class);
+      if (account.get() == null) {
+        int pass = Math.ceilDiv(own.rows(), ROWS_A_UNIT);
+        // The rows that a chain drops depend on its filters, which the rollup must not.
+        account.pay(
+            Math.ceilDiv(pass, FILTERED_ROWS_A_ROW),
+            pass * (LEAST_PASSES + chunk % PASSES_OF_SPREAD),
+            () ->
+                new RollupBuilder(input, deleted)
+                    .build(hasChain ? own : joinable.get().within(only, chunkRows), context),
+            built -> built.heapBytes(DELETIONS_A_ROLLUP));
+      }
+      if (account.get() == null) {
+        accounts.put(chunk, account);
+      }
+      Rollup rollup = Rollup.TOO_LARGE.equals(account.get()) ? null : account.get();
       int[] passing = rollup == null ? null : passing(rollup.tupleValues());
       long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
       if (byClass != null) {
@@ -204,7 +247,10 @@ final class RollupReader {
       }
     }
     return new Result(
-        batches, unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows));
+        batches,
+        unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows),
+        chunkRows,
+        accounts);
   }
 
   private static boolean suits(SegmentScan scan, SlotReader.Joins joins) {
@@ -229,19 +275,6 @@ final class RollupReader {
 
   private static int countDeleted(SegmentScan scan) {
     return scan.trulyDeleted.countIn(0, scan.segment.rows());
-  }
-
-  /** Returns null unless the rollup has been paid for, and is worth keeping. */
-  private Rollup find(SegmentScan scan, Key key, int chunk, Supplier<Rollup> build) {
-    Amortized<Rollup> rollup = new Amortized<>(context, scan.segment, key, Rollup.class);
-    if (rollup.get() == null) {
-      rollup.pay(
-          1,
-          LEAST_SCANS + chunk % SCANS_OF_SPREAD,
-          build,
-          built -> built.heapBytes(DELETIONS_A_ROLLUP));
-    }
-    return Rollup.TOO_LARGE.equals(rollup.get()) ? null : rollup.get();
   }
 
   private JoinsKey keyOf(RollupInput input, StoredTotals needs) {

@@ -37,6 +37,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   /** Null unless totals may stand for a block. */
   private final BlockTotals totals;
 
+  private final RollupReader.Result rollups;
   private final Buffers buffers;
 
   /** A list whose new places are not cleared. */
@@ -71,12 +72,14 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       BlockCursor cursor,
       Joins joins,
       StoredTotals needs,
+      RollupReader.Result rollups,
       Buffers buffers,
       TaskContext context) {
     this.scan = scan;
     this.cursor = cursor;
     this.context = context;
     this.buffers = buffers;
+    this.rollups = rollups;
     enoughRows = scan.rowsInBatch() * 3 / 4 + 1;
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt, BlockRows.SIZE);
     matchSlots = new MatchSlots(joins.edges, buffers.numbering);
@@ -94,8 +97,11 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       boolean isIndexed = !blocksInDoubt.get(block);
       if (totals == null || !isIndexed || !totals.add(block, cursor)) {
         add(block, cursor.select(), isIndexed);
-      } else if (totals.size() >= enoughRows) {
-        return totals.drain();
+      } else {
+        rollups.charge(block, BlockRows.SIZE);
+        if (totals.size() >= enoughRows) {
+          return totals.drain();
+        }
       }
       if (cursor.endsTracedPart() && buffers.rows.size > 0) {
         break;
@@ -138,6 +144,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
     }
     context.count("pre-aggregation", count);
+    rollups.charge(block, count);
   }
 
   private SlottedPoints drain() {

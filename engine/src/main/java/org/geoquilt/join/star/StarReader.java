@@ -47,6 +47,6 @@ public final class StarReader {
         ? rolledUp.batches().iterator()
         : Iterators.concat(
             rolledUp.batches().iterator(),
-            new SlotReader(split, cursor, joins, needs, buffers, context));
+            new SlotReader(split, cursor, joins, needs, rolledUp, buffers, context));
   }
 }
