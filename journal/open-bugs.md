@@ -9,18 +9,14 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | name | what goes wrong | what was tried |
 |---|---|---|
 | **Lost data** | | |
-| `restore-keeps-later-labels` | After a restore beside tables that changed later, a load that it took back gets 23G01. A producer can also stay behind the backup, and load twice. The restore warns of most such cases. | Freeing all those labels [stored loads twice](bugs/restore-keeps-later-labels.md). It is mended beside idle tables, and in a cluster without any. |
 | `foreign-segment-of-0.1-is-believed` | A lone worker believes another cluster's file of release 0.1. | [Other replicas are asked](bugs/foreign-segment-of-0.1-is-believed.md). Without any, nothing tells the files apart. |
 | **Hidden places and logins** | | |
-| `refresh-after-a-restore-shows-hidden-rows` | A materialised view that leaves out what another table lists shows those rows, if a restore has closed that table and the view is then refreshed. | Nothing. [Plain views and policies are mended](bugs/closed-list-still-opens-views.md). |
 | `shards-follow-hidden-places` | `query --files` and a plain `SELECT` give rows in the order of their places, and a table that is loaded from them keeps it. | [`COPY TO`, dumps and other exports are sorted](bugs/copied-out-rows-follow-hidden-places.md). |
 | `stored-cells-order-groups` | A stored column of cells or longitudes orders the groups of a query that hides it, as a sorted grouping does in PostgreSQL. | Ordering all groups by their first rows [broke lines through days](bugs/stored-cells-order-groups.md). |
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
-| `second-shape-of-csv-loses-wgs-84` | A further shape of an exported CSV file gets the SRID 0 in a column without one. | Guessing 4326 [mixed systems](bugs/second-shape-of-csv-loses-wgs-84.md), and was taken back. |
-| `feature-id-is-null-where-a-property-equals-it` | GeoJSON's `feature_id` is NULL in the rows whose property `id` has the same value. | Filling it [was taken back](bugs/feature-id-is-null-where-a-property-equals-it.md). |
+| `later-load-moves-feature-ids` | A later load puts features' own ids into `id`, although the first put them into `feature_id`. | Nothing. [Within one load it is mended](bugs/feature-id-is-null-where-a-property-equals-it.md). |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
-| `sizes-of-relations-are-null` | `pg_table_size` and its like are NULL. | A true size [needs a new feature](bugs/sizes-of-relations-are-null.md). |
 | `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, and parts of a tile that are under a unit wide, differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. No fix of the rest was tried. |
 | `long-geography-edges-are-inexact` | A distance to a long edge is off by metres, as in PostGIS. | True geodesics [differ from PostGIS in nine tests](bugs/long-geography-edges-are-inexact.md), so it stays. |
 | **Failures** | | |
@@ -32,8 +28,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `paused-gateway-fails-transactions` | A gateway that is silent for 10 s loses the transactions that have sent rows or created a table. | [The options were weighed](bugs/paused-gateway-fails-transactions.md), and none was built. |
 | `appends-can-conflict` | An explicit `nextval` gets 40001 beside a restart of its sequence. | [A column's own sequence is mended](bugs/appends-can-conflict.md). |
 | `rollback-to-ends-the-connection` | It does so among over 1,500 savepoints of different names. | [Savepoints of one name are mended](bugs/rollback-to-ends-the-connection.md). |
-| `from-srid-refuses-a-second-shape-in-metres` | `load` refuses a second shape in metres if the file is declared to be in degrees. | Nothing. It [came with a fix](bugs/from-srid-refuses-a-second-shape-in-metres.md) of a worse bug. |
-| `renamed-table-keeps-a-restore-out` | `restore --table` fails beside its renamed table, whose sequence has kept its name. | Nothing. [Rename the sequence too](bugs/renamed-table-keeps-a-restore-out.md). |
 | `serial-of-0.2-leaves-an-unowned-sequence` | A serial column of 0.2 whose default was dropped leaves a sequence that nobody owns. | [The stored data cannot tell its owner](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
 | `two-coordinators-after-power-loss` | Nothing is served until all three run. | [No safe fix is known](bugs/two-coordinators-after-power-loss.md). |
 | `forced-recovery-keeps-space` | Loads that were aborted around a forced recovery keep their space. | [Committed rows are freed](bugs/forced-recovery-keeps-space.md). |
@@ -41,7 +35,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## With a case that CI does not run
 
-- `huge-row-of-0.3-stops-a-backup` needs release 0.3. A row of 230 MiB [failed in one of ten runs](bugs/huge-text-breaks-backup.md) on a heap of 1 GiB, and a larger one needs a larger heap.
 - `full-disk-strands-a-merged-segment` depends on timing. A disk that fills during a merge [keeps that file](bugs/full-disk-strands-a-merged-segment.md) until its worker restarts. No fix was tried.
 - `silent-sockets-block-the-console` depends on timing. Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). No fix was tried.
 
@@ -49,28 +42,32 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Lost data**
 
+- A producer that commits between a restore's last check and its commit [keeps its number](bugs/restore-keeps-later-labels.md).
+- A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
-- A lone gateway does not notice a copy of an external ZooKeeper.
 - A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
 
 **Wrong answers**
 
-- The [isolation specs](isolation-specs.md) have differences from PostgreSQL, and were not run after the latest fixes of waits.
+- The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
 - PostgreSQL rejects [194 statements of its suite](regress-before-release-0.4.md) that are answered here.
-- `ST_Covers` on geography says that a shape covers itself, which PostGIS denies. Two of 3,000 random offset curves differ.
-- A `regclass` constant in a default or check follows its name if release 0.3 stored it, if it names a temporary table, or after a restore if it names a view.
-- `random()` over a view of a join is [still drawn for pairs](bugs/sample-of-a-view-draws-for-pairs.md) beside a subquery. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one definition uses it as a time and as a text.
+- A sample by `gen_random_uuid()`, or in a subquery that is correlated across two levels, is [still drawn for pairs](bugs/sample-of-a-view-draws-for-pairs.md).
+- By reading, a volatile subquery in a view or policy that `DO UPDATE` reads is [drawn for each chunk](bugs/subquery-is-drawn-for-each-chunk.md).
+- A `regclass` name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one mention of it is read as two types.
+- A CSV export writes a main geometry without an SRID like one in 4326.
 
 **Security**
 
 - The coordinators' ports have no defence against floods.
-- A query that is running goes on after a `REVOKE` if its view has changed its owner or text meanwhile.
 
 **Failures and broken promises**
 
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - `COPY TO` and `CREATE TABLE AS` now sort, and so [can run out of memory](bugs/dump-of-large-rows-runs-out-of-memory.md) where release 0.3 did not (`sorted-copy-runs-out-of-memory`). With a few rows of 10 MB, 3 of about 60 got 53200 on heaps of 512 MiB. So did 17 of 100 large copies at once, on 1 GiB.
+- A worker cannot compute with, sort or merge a value that does not fit its heap (53200). Such a value can be selected, backed up and restored.
+- `FETCH` gives 0A000 for the portal of a change, and `CLOSE ALL` closes no portal. A path such as `host:folder`, without a slash, counts as local.
+- A nearest search with `OFFSET` beside a selective equality is [twenty times slower than in release 0.4](attack-on-the-searched-joins.md).
 - Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
 - A policy in a backup that 0.3 wrote is restored closed beside a later overload. `restore --snapshot` closes all tables if any role, owner or policy has changed since the snapshot.
 - A dead gateway's shuffle files stay for five minutes.
@@ -89,7 +86,5 @@ These were seen once, or only read. The pages on [storage](leads-storage.md), [t
 
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
-- **Rights.** A later `WITH GRANT OPTION` drops a restored snapshot's plain grant.
-- **Files.** By reading, `footprintSRS` governs every further shape of a row, and not only the footprint.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
 - **Not yet tried by an independent test:** the last fixes of `load`, of views over closed tables and of history's threshold; heap shares and floods, the fixes for crowded and crawling disks, torn sectors in logs of 0.3, and a restore that is killed in its commit.
