@@ -108,23 +108,26 @@ public final class ExpressionCompiler {
       case Expr.Input input -> new ColumnValue(input.index());
       case Expr.Constant constant -> new ConstantValue(constant);
       case Expr.Call call when isRelabelling(call) -> any(call.arguments().getFirst());
-      case Expr.Call call -> {
+      case Expr.Call call ->
+          KeptFunction.suits(call) ? new KeptFunction(call, computed(call)) : computed(call);
+    };
+  }
+
+  private Evaluator computed(Expr.Call call) {
         BitSet inputs = call.inputs();
         if (!perEntry
             || inputs.cardinality() != 1
             || isQuick(call)
             || UNREAD.contains(call.function())
             || BuiltinFunctions.REGISTRY.isVolatile(call)) {
-          yield call(call);
+          return call(call);
         }
         Evaluator ofEntry = new ExpressionCompiler(false).whole(call.renumber(_ -> 0));
         Evaluator column = new ColumnValue(inputs.nextSetBit(0));
         TimeBuckets buckets = TimeBuckets.of(call);
-        yield buckets == null
+        return buckets == null
             ? new DictionaryEvaluator(column, ofEntry, call.type())
             : buckets.evaluator(column, ofEntry, call.type());
-      }
-    };
   }
 
   /** A plan's time settings are its own, whatever those of the thread which runs it. */
@@ -222,6 +225,10 @@ public final class ExpressionCompiler {
     return expr.type().storage() != Type.Storage.OBJECT
         && (!(expr instanceof Expr.Call call)
             || ((QUICK.contains(call.function()) || isRelabelling(call))
-                && call.arguments().stream().allMatch(ExpressionCompiler::isQuick)));
+                && call.arguments().stream().allMatch(each -> isQuick(each) || isKeptNumber(each))));
+  }
+
+  private static boolean isKeptNumber(Expr expr) {
+    return expr instanceof Expr.Call call && !call.type().isSpatial() && KeptFunction.suits(call);
   }
 }

@@ -36,6 +36,9 @@ public final class Geodesy {
   /** In degrees, a tenth of a millimetre: more than rounding, or the tolerance of coincidence. */
   private static final double SLACK = 1e-9;
 
+  /** In square metres. A smaller area would show that the series rounds otherwise than PostGIS. */
+  private static final double LEAST_LOCAL_AREA = 1000;
+
   private Geodesy() {}
 
   public static GeodesicShape prepare(Geometry geometry) {
@@ -94,6 +97,10 @@ public final class Geodesy {
   }
 
   private static double signedArea(CoordinateSequence ring, Geodesic earth) {
+    double local = LocalArea.of(ring, earth);
+    if (Math.abs(local) > LEAST_LOCAL_AREA) {
+      return local;
+    }
     PolygonArea polygon = new PolygonArea(earth, false);
     for (int i = 0; i < ring.size() - 1; i++) {
       polygon.AddPoint(ring.getY(i), ring.getX(i));

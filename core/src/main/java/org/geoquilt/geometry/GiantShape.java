@@ -14,4 +14,10 @@ public interface GiantShape {
    * or cannot be clipped there.
    */
   Optional<Geometry> within(Box window);
+
+  /** Whether it has neither Z nor M. */
+  boolean isFlat();
+
+  /** Returns its {@link Outline} in a window, or null if it has none or is not an area. */
+  Outline outlineIn(Box window);
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.geometry;
 
+import java.util.List;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.EdgeDistance.Verdict;
 
@@ -15,7 +17,6 @@ final class PlanarShape implements IndexedShape {
   /** Four ordinates for each edge. */
   private final double[] ends;
 
-  /** Null if the edges fit in one leaf. */
   private final PackedRTree tree;
 
   private final Box bounds;
@@ -36,8 +37,8 @@ final class PlanarShape implements IndexedShape {
         at += 4;
       }
     }
-    tree = edges <= LEAF_EDGES ? null : treeOver(ends);
-    bounds = tree == null ? boxOf(ends, 0, ends.length) : tree.bounds();
+    tree = treeOver(ends);
+    bounds = boxOf(ends, 0, ends.length);
     magnitude = bounds.magnitude();
   }
 
@@ -50,11 +51,17 @@ final class PlanarShape implements IndexedShape {
   }
 
   private static Box boxOf(double[] xy, int from, int to) {
-    Box box = Box.EMPTY;
+    double minX = Double.POSITIVE_INFINITY;
+    double minY = Double.POSITIVE_INFINITY;
+    double maxX = Double.NEGATIVE_INFINITY;
+    double maxY = Double.NEGATIVE_INFINITY;
     for (int at = from; at < to; at += 2) {
-      box = box.union(new Box(xy[at], xy[at + 1], xy[at], xy[at + 1]));
+      minX = Math.min(minX, xy[at]);
+      minY = Math.min(minY, xy[at + 1]);
+      maxX = Math.max(maxX, xy[at]);
+      maxY = Math.max(maxY, xy[at + 1]);
     }
-    return box;
+    return new Box(minX, minY, maxX, maxY);
   }
 
   @Override
@@ -84,7 +91,7 @@ final class PlanarShape implements IndexedShape {
     }
 
     double leastSquare() {
-      under(tree == null ? 0 : tree.rootLevel(), 0);
+      under(tree.rootLevel(), 0);
       return least;
     }
 
@@ -130,9 +137,7 @@ final class PlanarShape implements IndexedShape {
         limit = squared;
         return;
       } else if (squared < least) {
-        double gap = Math.sqrt(squared);
-        double far = gap + Metric.PLANE.error(gap, magnitude);
-        limit = far * far;
+        limit = butForRounding(squared, magnitude);
         if (least > limit) {
           nearest.clear();
         }
@@ -158,76 +163,116 @@ final class PlanarShape implements IndexedShape {
 
   @Override
   public double distance(double x, double y, Metric metric) {
-    return shape.holds(x, y) ? 0 : toEdges(x, y, Double.POSITIVE_INFINITY);
+    return shape.holds(x, y) ? 0 : toEdges(x, y);
   }
 
   /** Exact arithmetic decides among the edges that are the nearest but for rounding. */
-  private double toEdges(double x, double y, double limit) {
-    if (ends.length == 0) {
-      return limit;
-    }
-    double far = limit + Metric.PLANE.error(limit, magnitude);
-    Walk walk = new Walk(x, y, far * far, new IntArrayList(4));
+  private double toEdges(double x, double y) {
+    Walk walk = new Walk(x, y, Double.POSITIVE_INFINITY, new IntArrayList(4));
     walk.leastSquare();
-    double least = limit;
+    double least = Double.POSITIVE_INFINITY;
     for (int i = 0; i < walk.nearest.size(); i++) {
       least = Math.min(least, RoundedDistance.toEdge(ends, walk.nearest.getInt(i), x, y));
     }
     return least;
   }
 
-  /** Edges that do not cross are nearest at a vertex. The other shape had better be the smaller. */
+  /** Edges that do not cross are nearest at a vertex. The result is correctly rounded. */
   double distanceApart(PlanarShape other) {
-    double[] least = {fromVertices(other, 0, other.ends.length, Double.POSITIVE_INFINITY)};
-    if (tree == null) {
-      return other.fromVertices(this, 0, ends.length, least[0]);
-    }
-    Box theirs = other.bounds;
-    double error = Metric.PLANE.error(least[0], Math.max(magnitude, other.magnitude));
-    Gauge gauge = Gauge.of(Metric.PLANE, bounds, least[0]);
-    tree.search(
-        0,
-        Math.ceilDiv(ends.length, 4 * LEAF_EDGES),
-        1,
-        box -> gauge.least(box, theirs) <= least[0] + error,
-        (leaf, _) ->
-            least[0] = other.fromVertices(this, 4 * LEAF_EDGES * leaf, leafEnd(leaf), least[0]));
-    return least[0];
-  }
-
-  /** The distance to these edges from the ends of some of another's, or the limit if less. */
-  private double fromVertices(PlanarShape other, int from, int to, double limit) {
-    double[] xy = other.ends;
-    double least = limit;
-    for (int at = from; at < to; at += 2) {
-      if (at == from || xy[at] != xy[at - 2] || xy[at + 1] != xy[at - 1]) {
-        least = toEdges(xy[at], xy[at + 1], least);
-      }
+    Approach approach = new Approach(other, Double.POSITIVE_INFINITY, 0);
+    double least = Double.POSITIVE_INFINITY;
+    for (Approach.Place place : approach.nearest) {
+      least = Math.min(least, RoundedDistance.toEdge(place.edges, place.edge, place.x, place.y));
     }
     return least;
   }
 
-  /** Between whole shapes the function itself is as quick. */
+  /** A search for the vertices of either of two shapes that are nearest to the other's edges. */
+  private final class Approach {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Place(double[] edges, int edge, double x, double y) {}
+
+    /** At least those that are the nearest but for rounding. */
+    final List<Place> nearest = new ArrayList<>();
+
+    /** The square of the least gap within the limit. */
+    double least = Double.POSITIVE_INFINITY;
+
+    private final double largest;
+    private double limit;
+
+    /** Searches no farther than one gap, and stops once it has found less than another. */
+    Approach(PlanarShape other, double farthest, double enough) {
+      largest = Math.max(magnitude, other.magnitude);
+      limit = farthest * farthest;
+      NearestLeaves.search(
+          tree,
+          other.tree,
+          limit,
+          (leaf, otherLeaf) -> {
+            fromVertices(PlanarShape.this, leaf, other, otherLeaf);
+            fromVertices(other, otherLeaf, PlanarShape.this, leaf);
+            return least < enough * enough ? -1 : limit;
+          });
+    }
+
+    private void fromVertices(PlanarShape own, int leaf, PlanarShape other, int otherLeaf) {
+      double[] xy = own.ends;
+      int first = 4 * LEAF_EDGES * leaf;
+      for (int at = first, end = own.leafEnd(leaf); at < end; at += 2) {
+        if ((at == first || xy[at] != xy[at - 2] || xy[at + 1] != xy[at - 1])
+            && other.tree.squaredGap(0, otherLeaf, xy[at], xy[at + 1]) <= limit) {
+          fromVertex(xy[at], xy[at + 1], other, otherLeaf);
+        }
+      }
+    }
+
+    private void fromVertex(double x, double y, PlanarShape other, int leaf) {
+      for (int edge = 4 * LEAF_EDGES * leaf, end = other.leafEnd(leaf); edge < end; edge += 4) {
+        double squared = EdgeDistance.squared(other.ends, edge, x, y);
+        if (squared <= limit) {
+          if (squared < least) {
+            limit = Math.min(limit, butForRounding(squared, largest));
+            if (least > limit) {
+              nearest.clear();
+            }
+            least = squared;
+          }
+          nearest.add(new Place(other.ends, edge, x, y));
+        }
+      }
+    }
+  }
+
+  /** Returns the greatest square of a gap that rounding could have made this one of. */
+  private static double butForRounding(double squared, double magnitude) {
+    double gap = Math.sqrt(squared);
+    double far = gap + Metric.PLANE.error(gap, magnitude);
+    return far * far;
+  }
+
   @Override
   public double distance(IndexedShape other, Metric metric) {
     PlanarShape theirs = (PlanarShape) other;
-    if (giant == null) {
+    if (!Metric.PLANE.suits(bounds.union(theirs.bounds))) {
       return Double.NaN;
     }
-    if (shape.meets(theirs.shape)) {
-      return 0;
-    }
-    return ends.length == 0 ? Double.POSITIVE_INFINITY : distanceApart(theirs);
+    return shape.meets(theirs.shape) ? 0 : distanceApart(theirs);
   }
 
   @Override
   public Verdict compare(IndexedShape other, Metric metric, double distance) {
     PlanarShape theirs = (PlanarShape) other;
-    EdgeDistance test = new EdgeDistance(distance, bounds.union(theirs.bounds));
-    if (!test.isUsable()) {
+    Box around = bounds.union(theirs.bounds);
+    double error = Metric.PLANE.error(distance, around);
+    if (!(distance > error && Metric.PLANE.suits(around))) {
       return Verdict.TOO_CLOSE_TO_CALL;
     }
-    return shape.meets(theirs.shape) ? Verdict.NEARER : test.ofShapes(theirs.shape, shape);
+    double gap = Math.sqrt(new Approach(theirs, distance + error, distance - error).least);
+    if (gap < distance - error || shape.meets(theirs.shape)) {
+      return Verdict.NEARER;
+    }
+    return gap > distance + error ? Verdict.FARTHER : Verdict.TOO_CLOSE_TO_CALL;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.join.probe.WindowRegion;
 import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
@@ -140,7 +141,7 @@ final class ProbeDispatcher {
         Vector distances = distance == null ? null : distance.evaluate(batch);
         yield stored == null || distanceVaries
             ? search(probes, distances)
-            : onceForEachRow(stored, some -> search(some, firstOf(distances, some.size())));
+            : onceForEachRow(stored, some -> searchStored(some, firstOf(distances, some.size())));
       }
     };
   }
@@ -277,8 +278,8 @@ final class ProbeDispatcher {
       }
     }
     int[] interior = inside.toIntArray();
-    JoinIndexLookup search =
-        lookup(interior.length == shapes.size() ? shapes : shapes.take(interior));
+    StoredColumn held = interior.length == shapes.size() ? shapes : shapes.take(interior);
+    JoinIndexLookup search = lookup(held);
     rest.addElements(rest.size(), RowNumbers.take(interior, search.unindexed()));
     rest.unstableSort(null);
     // Remote probes go first, so that their responses come while the rest is looked up.
@@ -287,7 +288,7 @@ final class ProbeDispatcher {
             ofSome(shapes, rest.toIntArray(), some -> search(some, null)),
             ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
     Iterator<Matches> found =
-        edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find();
+        refined(held, edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find());
     return Iterators.concat(
         interior.length == shapes.size() ? expand(found) : renumber(expand(found), interior),
         others);
@@ -307,7 +308,32 @@ final class ProbeDispatcher {
     KeyRanges region = side.get().held().intersection(shapes.table.view.held());
     Iterator<CandidatePairs> others =
         searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
-    return Iterators.concat(expand(lookup.findOrdinaryOwnedBy(context.ranges())), others);
+    return Iterators.concat(expand(refined(shapes, lookup.findOrdinaryOwnedBy(context.ranges()))), others);
+  }
+
+  private Iterator<Matches> refined(StoredColumn shapes, Iterator<Matches> intersecting) {
+    return Iterators.transform(
+        intersecting, pairs -> side.get().refinement().amongIntersecting(shapes, pairs));
+  }
+
+  /** A window decides most stored shapes by their boxes. */
+  private Iterator<CandidatePairs> searchStored(StoredColumn shapes, Vector distances) {
+    WindowRegion window =
+        context.takesFastPath(true)
+            ? WindowRegion.of(edge, side.get(), shapes.segment, context::checkpoint)
+            : null;
+    if (window == null) {
+      return search(shapes, distances);
+    }
+    IntArrayList inside = new IntArrayList();
+    IntArrayList doubtful = new IntArrayList();
+    window.sort(shapes, inside, doubtful);
+    count(ProbeStrategy.TREE_SEARCH, shapes.size() - doubtful.size());
+    Matches matches =
+        new Matches(side.get().indexes().getFirst(), inside.toIntArray(), new int[inside.size()]);
+    return Iterators.concat(
+        expand(Iterators.singletonIterator(matches)),
+        ofSome(shapes, doubtful.toIntArray(), some -> search(some, null)));
   }
 
   /** Serves any probes. The distances may be null. */

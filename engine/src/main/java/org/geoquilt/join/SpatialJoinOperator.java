@@ -121,6 +121,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
    */
   JoinIndexLookup lookUpHeldMatches(StoredColumn shapes) {
     return !plan.atReferencePoint()
+            && (shapes.segment.onlyPoints() || side().refinement().isIntersects())
             && ProbeStrategy.choose(plan, side(), shapes, task.context.ranges())
                 == ProbeStrategy.JOIN_INDEX
         ? new JoinIndexLookup(shapes, joinIndexes.of(shapes, side()), new PairList())

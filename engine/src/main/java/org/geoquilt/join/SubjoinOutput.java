@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.scan.StoredColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,10 +41,37 @@ final class SubjoinOutput {
     List<Vector> columns = new ArrayList<>();
     for (int column = 0; column < coders.length; column++) {
       Vector values = rows.column(column);
-      columns.add(coders[column] == null ? values.flat() : widen(coders[column].encode(values)));
+      if (coders[column] != null) {
+        columns.add(read(widen(coders[column].encode(values))));
+      } else if (staysUnread(column, values)) {
+        columns.add(StoredColumn.tiledBehind(values));
+        batchBytes += (long) Integer.BYTES * rows.size();
+      } else {
+        columns.add(read(values));
+      }
     }
     batches.add(new Batch(rows.size(), columns));
-    batchBytes += HeapSize.of(batches.getLast());
+    
+  }
+
+  /** Shapes stay unread for as long as they are all of one segment. */
+  private boolean staysUnread(int column, Vector values) {
+    StoredColumn stored = StoredColumn.tiledBehind(values);
+    if (batches.isEmpty()) {
+      return stored != null && !stored.isPoints();
+    } else if (!(batches.getLast().column(column) instanceof StoredColumn last)) {
+      return false;
+    } else if (stored != null && stored.segment.equals(last.segment)) {
+      return true;
+    }
+    batches.forEach(batch -> read(batch.column(column)));
+    return false;
+  }
+
+  private Vector read(Vector values) {
+    Vector flat = values.flat();
+    batchBytes += HeapSize.of(new Batch(flat.size(), List.of(flat)));
+    return flat;
   }
 
   long heapBytes() {
@@ -53,16 +81,28 @@ final class SubjoinOutput {
 
   /** Returns all the rows, of which there is at least one. */
   Batch finish() {
-    Batch all = batches.size() == 1 ? batches.getFirst() : Batch.concat(heldTypes, batches);
-    List<Vector> columns = new ArrayList<>(all.columns());
+    List<Vector> columns = new ArrayList<>();
     for (int column = 0; column < coders.length; column++) {
       ColumnCoder coder = coders[column];
-      if (coder != null) {
-        Vector texts = coder.decode(RowNumbers.range(0, coder.size()));
-        columns.set(column, new DictionaryVector(texts, narrow((LongVector) all.column(column))));
-      }
+      columns.add(
+          coder == null
+              ? concat(column)
+              : new DictionaryVector(
+                  coder.decode(RowNumbers.range(0, coder.size())),
+                  narrow((LongVector) concat(column))));
     }
-    return new Batch(all.size(), columns);
+    return new Batch(batches.stream().mapToInt(Batch::size).sum(), columns);
+  }
+
+  private Vector concat(int column) {
+    List<Vector> parts = batches.stream().map(batch -> batch.column(column)).toList();
+    Vector whole = parts.size() == 1 ? parts.getFirst() : StoredColumn.concat(parts);
+    return whole != null
+        ? whole
+        : Batch.concat(
+                List.of(heldTypes.get(column)),
+                parts.stream().map(part -> new Batch(part.size(), List.of(part))).toList())
+            .column(0);
   }
 
   private static LongVector widen(int[] codes) {

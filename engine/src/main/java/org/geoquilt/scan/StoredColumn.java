@@ -1,5 +1,9 @@
 package org.geoquilt.scan;
 
+import java.util.List;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.data.vector.StoredShapes;
+import org.geoquilt.data.vector.KeptValues;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -30,7 +34,7 @@ import org.geoquilt.storage.Segment;
  * Late materialisation: some rows of one column of a segment, read only when they are asked for. A
  * join looks behind it, and so decodes no geometry.
  */
-public final class StoredColumn extends LazyVector {
+public final class StoredColumn extends LazyVector implements StoredShapes {
   /** More than any shape takes that has too few vertices to be a giant, and has no Z or M. */
   private static final long LARGE_SHAPE_BYTES = 3L * Double.BYTES * Presence.ORDINARY_VERTICES;
 
@@ -83,7 +87,21 @@ public final class StoredColumn extends LazyVector {
     return vector instanceof StoredColumn stored && stored.isTiled() ? stored : null;
   }
 
-  /** The same for any other column that is likely to have only points. */
+  /** Returns the rows of all the vectors, unread; null unless they are one segment's tiled column. */
+  public static StoredColumn concat(List<Vector> parts) {
+    StoredColumn first = tiledBehind(parts.getFirst());
+    IntArrayList rows = new IntArrayList();
+    for (Vector part : parts) {
+      StoredColumn stored = first == null ? null : tiledBehind(part);
+      if (stored == null || !stored.segment.equals(first.segment)) {
+        return null;
+      }
+      rows.addElements(rows.size(), stored.rows);
+    }
+    return first.at(rows.toIntArray());
+  }
+
+  /** Like {@link #tiledBehind}, for any other column that is likely to have only points. */
   static StoredColumn otherPointsBehind(Vector vector) {
     if (vector instanceof DictionaryVector pointers) {
       StoredColumn behind = otherPointsBehind(pointers.dictionary());
@@ -285,6 +303,45 @@ public final class StoredColumn extends LazyVector {
     unread.forEach((position, value) -> values[position] = value);
     unread.values().forEach(found);
     return new ObjectVector(values);
+  }
+
+  /** Each different shape is one entry, which is read only if its values are not kept. */
+  @Override
+  public Vector unboxed() {
+    if (!hasShapes() || isLoaded()) {
+      return super.unboxed();
+    }
+    DistinctRows distinct = DistinctRows.of(rows);
+    return new DictionaryVector(at(distinct.values()), distinct.positions());
+  }
+
+  @Override
+  public StoredShapes asStoredShapes() {
+    return hasShapes() ? this : null;
+  }
+
+  @Override
+  public int[] rows() {
+    return rows;
+  }
+
+  @Override
+  public Object segmentIdentity() {
+    return cache().identity(segment);
+  }
+
+  @Override
+  public KeptValues kept(Object key) {
+    return cache().value(segment, key, KeptValues::new, KeptValues::heapBytes);
+  }
+
+  @Override
+  public void keep(Object key, KeptValues values) {
+    cache().put(segment, key, values, values.heapBytes());
+  }
+
+  private DerivedDataCache cache() {
+    return table.derived(segment).cache();
   }
 
   private boolean hasShapes() {

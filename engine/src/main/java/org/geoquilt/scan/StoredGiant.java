@@ -1,5 +1,7 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.Outline;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Geometries;
@@ -14,14 +16,14 @@ import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * A stored giant as one task's overlays see it. It is clipped from the fragments that are held here
+ * A stored giant as one task's overlays and predicates see it. It is clipped from the fragments that are held here
  * or next door, so the whole seldom travels.
  */
 final class StoredGiant implements GiantShape {
   private static final Expr SHAPE = new Expr.Input(0, Type.GEOMETRY);
 
   /** What the fragments do not tell. */
-  record Header(boolean isFlatArea, int srid) {}
+  record Header(boolean isArea, boolean isFlat, int srid) {}
 
   private final StoredTable table;
   private final Segment segment;
@@ -51,23 +53,38 @@ final class StoredGiant implements GiantShape {
 
   @Override
   public Optional<Geometry> within(Box window) {
+    if (!header().isArea || !isFlat()) {
+      return Optional.empty();
+    }
+    Box frame = new WindowClip(around(window), window).frame();
+    return new WindowClip(around(frame), window).clipped(Geometries.factory(header.srid));
+  }
+
+  @Override
+  public Outline outlineIn(Box window) {
+    return header().isArea
+        ? Outline.of(around(window), window, Geometries.factory(header.srid))
+        : null;
+  }
+
+  @Override
+  public boolean isFlat() {
+    return header().isFlat;
+  }
+
+  private Header header() {
     if (header == null) {
       header = table.giant(segment, row, Header.class, this::readHeader, _ -> 32);
     }
-    if (!header.isFlatArea) {
-      return Optional.empty();
-    }
+    return header;
+  }
+
+  /** Returns at least the fragments that meet the window. */
+  private PreparedShape around(Box window) {
     if (fragments == null) {
       fragments = new GiantFragments(table, segment, row, context);
     }
-    WindowClip clip = cover(window) ? new WindowClip(fragments.known(), window) : null;
-    if (clip != null && !fragments.covers(clip.frame())) {
-      clip = cover(clip.frame()) ? new WindowClip(fragments.known(), window) : null;
-    }
-    if (clip == null) {
-      clip = new WindowClip(table.wholeShape(segment, row), window);
-    }
-    return clip.clipped(Geometries.factory(header.srid));
+    return cover(window) ? fragments.known() : table.wholeShape(segment, row);
   }
 
   /** Gets the fragments in the window, or returns false if the whole giant is the better source. */
@@ -86,6 +103,6 @@ final class StoredGiant implements GiantShape {
             .toList();
     List<Object> facts = table.atHome(segment, row, questions);
     return new Header(
-        facts.subList(0, 2).equals(List.of(2L, 2L)), ((Long) facts.getLast()).intValue());
+        facts.get(0).equals(2L), facts.get(1).equals(2L), ((Long) facts.getLast()).intValue());
   }
 }

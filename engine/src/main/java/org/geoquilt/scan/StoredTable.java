@@ -186,13 +186,6 @@ public final class StoredTable {
         rowId, Geometry.class, () -> (Geometry) atHome(column, home, rowId, itself).getFirst());
   }
 
-  /** Of a giant, the fragments here if they are all that it has in the box, and else all of it. */
-  public PreparedShape shapeAround(Segment segment, int row, Box box) {
-    return view.held().contains(box)
-        ? shape(segment, row, SegmentIndex.box(segment, row))
-        : wholeShape(segment, row);
-  }
-
   /** Null for a geography whose parts overlap. */
   public PreparedShape wholeShape(Segment segment, int row) {
     return giant(

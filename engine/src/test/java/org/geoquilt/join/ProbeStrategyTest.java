@@ -41,11 +41,11 @@ class ProbeStrategyTest {
       new RandomTable(2, random, () -> factory.toGeometry(new Envelope(0, 2, 0, 2)), 100);
 
   @Test
-  void joinIndexesServeWhereIntersectionSettlesThePredicate() {
+  void joinIndexesServeEveryPredicateThatImpliesIntersection() {
     assertThat(choose(points, "st_within", indexed(areas))).isEqualTo(ProbeStrategy.JOIN_INDEX);
     assertThat(choose(points, "st_equals", indexed(areas))).isEqualTo(ProbeStrategy.POINT_SEARCH);
     assertThat(choose(areas, "st_intersects", indexed(areas))).isEqualTo(ProbeStrategy.JOIN_INDEX);
-    assertThat(choose(areas, "st_within", indexed(areas))).isEqualTo(ProbeStrategy.TREE_SEARCH);
+    assertThat(choose(areas, "st_within", indexed(areas))).isEqualTo(ProbeStrategy.JOIN_INDEX);
   }
 
   @Test

@@ -49,6 +49,11 @@ public abstract non-sealed class LazyVector implements Vector {
     return this;
   }
 
+  /** These shapes, if they are a segment's lines or polygons; otherwise null. */
+  public StoredShapes asStoredShapes() {
+    return null;
+  }
+
   public final boolean isLoaded() {
     return loaded != null;
   }
@@ -61,7 +66,7 @@ public abstract non-sealed class LazyVector implements Vector {
     return loaded;
   }
 
-  /** The same, but numerics may be left as a {@link DecimalVector}. */
+  /** The same, but numerics may be left as a {@link DecimalVector}, and shapes unread. */
   public Vector unboxed() {
     return read();
   }

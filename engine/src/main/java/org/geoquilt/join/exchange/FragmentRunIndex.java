@@ -97,21 +97,11 @@ final class FragmentRunIndex implements GeometryIndex {
   }
 
   @Override
-  public boolean isStored() {
-    return false;
-  }
-
-  @Override
   public PreparedShape shape(int row) {
     if (shapes[row] == null) {
       shapes[row] = PreparedShape.of(runs[row].fragments(), runs[row].shapeBox());
     }
     return shapes[row];
-  }
-
-  @Override
-  public PreparedShape shapeAround(int row, Box box) {
-    return PreparedShape.ofValid(whole.apply(runs[row]));
   }
 
   @Override

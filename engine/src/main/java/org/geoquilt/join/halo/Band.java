@@ -158,7 +158,7 @@ final class Band {
   /**
    * Whether an error is one of the data, which the join must raise only for pairs that are near.
    */
-  private static boolean isOfData(SqlException failure) {
+  static boolean isOfData(SqlException failure) {
     return failure.state().code().startsWith("22");
   }
 

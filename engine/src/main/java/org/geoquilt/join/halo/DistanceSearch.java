@@ -1,5 +1,6 @@
 package org.geoquilt.join.halo;
 
+import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -41,6 +42,9 @@ final class DistanceSearch {
   private final PairList hits = new PairList();
   private final PairList unsure = new PairList();
 
+  /** The pairs of which only the boxes have been compared. */
+  private final PairList near = new PairList();
+
   DistanceSearch(HaloJoin join, Probes probes, Residual.OfBatch residual) {
     this.join = join;
     this.probes = probes;
@@ -67,13 +71,13 @@ final class DistanceSearch {
 
           @Override
           protected Iterator<CandidatePairs> computeNext() {
-            while (next < count && hits.size + unsure.size < Batch.TARGET_ROWS) {
+            while (next < count && pending() < Batch.TARGET_ROWS) {
               if (next % ITEMS_A_STEP == 0) {
                 join.checkpoint.run();
               }
               add.accept(next++);
             }
-            return hits.size + unsure.size == 0 ? endOfData() : drain.get();
+            return pending() == 0 ? endOfData() : drain.get();
           }
         });
   }
@@ -85,24 +89,55 @@ final class DistanceSearch {
         rows.length,
         at -> {
           Neighbour shape = source.get(rows[at]);
-          int before = hits.size + unsure.size;
+          int before = pending();
           addPairsWith(shape, at);
-          shapes[at] = hits.size + unsure.size > before ? shape : null;
+          shapes[at] = pending() > before ? shape : null;
         },
         () -> {
+          decideNear(source, rows, shapes);
           refine(at -> shapes[at].geometry());
           int[] at = Arrays.copyOf(hits.rows, hits.size);
-          Neighbour[] found = new Neighbour[join.side.side.outputsGeometry() ? at.length : 0];
-          Arrays.setAll(found, pair -> shapes[at[pair]]);
+          Iterator<CandidatePairs> pairs = expand(source, drainProbes(), at, rows, shapes);
           Arrays.fill(shapes, null);
-          return join.side.expand(source, drainProbes(), RowNumbers.take(rows, at), found);
+          return pairs;
         });
   }
 
+  private int pending() {
+    return hits.size + unsure.size + near.size;
+  }
+
+  private Iterator<CandidatePairs> expand(
+      Neighbours source, int[] left, int[] at, int[] rows, Neighbour[] shapes) {
+    Neighbour[] found = new Neighbour[join.side.side.outputsGeometry() ? at.length : 0];
+    Arrays.setAll(found, pair -> shapes[at[pair]]);
+    return join.side.expand(source, left, RowNumbers.take(rows, at), found);
+  }
+
+  /** Comparing two shapes costs far more than a condition on their dates, so that goes first. */
+  private void decideNear(Neighbours source, int[] rows, Neighbour[] shapes) {
+    int[] at = Arrays.copyOf(near.rows, near.size);
+    near.size = 0;
+    BitSet wanted =
+        residual.screen(
+            near.probes,
+            at.length,
+            () -> expand(source, RowNumbers.range(0, at.length), at, rows, shapes));
+    for (int pair = wanted.nextSetBit(0); pair >= 0; pair = wanted.nextSetBit(pair + 1)) {
+      int probe = near.probes[pair];
+      if (pair % ITEMS_A_STEP == 0) {
+        join.checkpoint.run();
+      }
+      if (!residual.isSettled(probe)) {
+        add(decide(probe, shapes[at[pair]].shape(), shapes[at[pair]].box), probe, at[pair]);
+      }
+    }
+  }
+
   private void addPairsWith(Neighbour neighbour, int at) {
-    IndexedShape shape = neighbour.shape();
     DistanceRing ring = probes.ring;
-    if (ring != null && shape != null) {
+    IndexedShape shape = ring == null ? null : neighbour.shape();
+    if (shape != null) {
       ring.sort(shape, neighbour.box);
       hits.reserve(ring.within.size());
       for (int i = 0; i < ring.within.size(); i++) {
@@ -121,7 +156,7 @@ final class DistanceSearch {
     }
     for (int probe : probes.near(neighbour.box)) {
       if (!residual.isSettled(probe)) {
-        add(decide(probe, shape, neighbour.box), probe, at);
+        near.add(probe, at);
       }
     }
   }
@@ -142,9 +177,9 @@ final class DistanceSearch {
   }
 
   private Iterator<CandidatePairs> withPoints(PointChunk chunk) {
-    int[] near = chunk.points.bounds().isEmpty() ? new int[0] : probes.near(chunk.points.bounds());
+    int[] close = chunk.points.bounds().isEmpty() ? new int[0] : probes.near(chunk.points.bounds());
     PointPairs pairs =
-        near.length == 0 ? null : new PointPairs(test, probes, chunk, residual.bounds());
+        close.length == 0 ? null : new PointPairs(test, probes, chunk, residual.bounds());
     List<Iterator<CandidatePairs>> rounds = new ArrayList<>();
     for (int most :
         residual.wantsOneMatch()
@@ -152,15 +187,15 @@ final class DistanceSearch {
             : List.of(Integer.MAX_VALUE)) {
       IntConsumer add =
           at -> {
-            if (residual.isSettled(near[at])) {
+            if (residual.isSettled(close[at])) {
               return;
-            } else if (places.isShape(near[at])) {
-              addPointsNear(near[at], chunk.points);
+            } else if (places.isShape(close[at])) {
+              addPointsNear(close[at], chunk.points);
             } else {
-              pairs.add(near[at], most, hits);
+              pairs.add(close[at], most, hits);
             }
           };
-      rounds.add(collect(near.length, add, () -> drain(chunk)));
+      rounds.add(collect(close.length, add, () -> drain(chunk)));
     }
     return Iterators.concat(rounds.iterator());
   }

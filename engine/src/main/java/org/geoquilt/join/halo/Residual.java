@@ -1,5 +1,11 @@
 package org.geoquilt.join.halo;
 
+import java.util.Iterator;
+import org.geoquilt.expression.eval.AdaptiveBatchSize;
+import org.geoquilt.error.SqlException;
+import java.util.function.Supplier;
+import org.geoquilt.expression.ir.Expr;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.geoquilt.data.vector.Batch;
@@ -20,10 +26,18 @@ final class Residual {
   /** Null unless a probe's first match decides its fate. */
   private final Evaluator condition;
 
+  /** The terms that compare no shapes, or null if there are none. */
+  private final Evaluator cheapTerms;
+
   /** The input has so many columns. */
   Residual(JoinEdge edge, int width) {
     boolean repeatable = Determinism.canMove(edge.residual());
     band = repeatable ? Band.of(edge.residual(), width) : null;
+    List<Expr> cheap =
+        edge.residual().conjuncts().stream()
+            .filter(term -> repeatable && !AdaptiveBatchSize.isNeededFor(term))
+            .toList();
+    cheapTerms = cheap.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(cheap));
     condition =
         repeatable && !edge.kind().outputsRight()
             ? ExpressionCompiler.compile(edge.residual())
@@ -47,6 +61,34 @@ final class Residual {
     Band.Bounds bounds() {
       bounds = bounds == null && band != null ? band.bounds(probes) : bounds;
       return bounds;
+    }
+
+    /**
+     * Returns a bit for each of some pairs that may pass the condition.
+     *
+     * @param outputs gives the side's rows, each with the number of its pair in place of a probe
+     */
+    BitSet screen(int[] probeOfPair, int count, Supplier<Iterator<CandidatePairs>> outputs) {
+      BitSet passing = new BitSet();
+      if (cheapTerms != null && count > 0) {
+        try {
+          outputs.get().forEachRemaining(some -> addPassing(some, probeOfPair, passing));
+          return passing;
+        } catch (SqlException failure) {
+          if (!Band.isOfData(failure)) {
+            throw failure;
+          }
+        }
+      }
+      passing.set(0, count);
+      return passing;
+    }
+
+    private void addPassing(CandidatePairs pairs, int[] probeOfPair, BitSet passing) {
+      Batch left = probes.take(RowNumbers.take(probeOfPair, pairs.left()));
+      for (int row : cheapTerms.select(left.beside(pairs.rightRows().take(pairs.right())))) {
+        passing.set(pairs.left()[row]);
+      }
     }
 
     boolean wantsOneMatch() {

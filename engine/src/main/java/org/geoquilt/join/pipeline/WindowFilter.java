@@ -1,12 +1,13 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.join.probe.WindowRegion;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.join.pipeline.WindowRegion.Overlap;
+import org.geoquilt.join.probe.WindowRegion.Overlap;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.RowBitmaps;
@@ -50,7 +51,7 @@ final class WindowFilter implements RowFilter {
         || !join.isLocalForPoints(scan.segment)) {
       return null;
     }
-    WindowRegion region = WindowRegion.of(join, scan.segment, checkpoint);
+    WindowRegion region = WindowRegion.of(join.plan, join.side(), scan.segment, checkpoint);
     return region == null ? null : new WindowFilter(scan, region);
   }
 

@@ -244,11 +244,6 @@ public final class BatchIndex implements GeometryIndex {
   }
 
   @Override
-  public boolean isStored() {
-    return stored != null;
-  }
-
-  @Override
   public PreparedShape shape(int row) {
     if (shapes[row] == null) {
       shapes[row] = stored == null ? PreparedShape.of(decoded(row)) : storedShape(row);
@@ -274,11 +269,6 @@ public final class BatchIndex implements GeometryIndex {
       }
     }
     return indexed[row];
-  }
-
-  @Override
-  public PreparedShape shapeAround(int row, Box box) {
-    return stored.table.shapeAround(stored.segment, stored.rows[row], box);
   }
 
   private PreparedShape storedShape(int row) {

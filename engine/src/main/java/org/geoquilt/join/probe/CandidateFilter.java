@@ -11,7 +11,6 @@ import java.util.function.ObjIntConsumer;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.DistanceRing;
 import org.geoquilt.geometry.EdgeDistance;
 import org.geoquilt.geometry.IndexedShape;
@@ -54,7 +53,7 @@ final class CandidateFilter {
       list =
           !probeShape.meets(rowShape)
               ? null
-              : refinement.isIntersects() ? trueHits : listForIntersecting(probeIndex, probe, row);
+              : refinement.isIntersects() ? trueHits : candidates;
     } else if (probeShape != null) {
       GeometryIndex geometries = side.geometries();
       double distance = probeIndex.distance(probe) + geometries.distance(row);
@@ -71,32 +70,6 @@ final class CandidateFilter {
       list.add(probe, row);
     }
     return trueHits.equals(list);
-  }
-
-  /**
-   * For a predicate that asks more than intersection. Their edges spare RelateNG most pairs with a
-   * giant.
-   */
-  private PairList listForIntersecting(GeometryIndex probeIndex, int probe, int row) {
-    boolean giantProbes = probeIndex.form(probe) == SpatialForm.GIANT;
-    if (giantProbes == (side.geometries().form(row) == SpatialForm.GIANT)) {
-      return candidates;
-    }
-    return giantProbes
-        ? listByRelation(side.geometries(), row, probeIndex, probe, true)
-        : listByRelation(probeIndex, probe, side.geometries(), row, false);
-  }
-
-  private PairList listByRelation(
-      GeometryIndex smalls, int small, GeometryIndex giants, int giant, boolean giantProbes) {
-    PreparedShape shape = smalls.shape(small);
-    if (!smalls.isStored() || shape.fragments().size() != 1 || !giants.shape(giant).isArea()) {
-      return candidates;
-    }
-    AreaRelation relation = AreaRelation.of(shape, giants.shapeAround(giant, smalls.reach(small)));
-    return relation == AreaRelation.UNKNOWN
-        ? candidates
-        : refinement.holds(relation, giantProbes, shape.isArea()) ? trueHits : null;
   }
 
   /** Null for a pair that is ruled out. */

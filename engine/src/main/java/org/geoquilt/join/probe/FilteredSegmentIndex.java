@@ -102,11 +102,6 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   }
 
   @Override
-  public boolean isStored() {
-    return true;
-  }
-
-  @Override
   public PreparedShape shape(int row) {
     return scan.table.shape(segment, row, reach(row));
   }
@@ -114,11 +109,6 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   /** Like {@link #shape}, but a giant has only the fragments that this segment holds. */
   public PreparedShape shapeInSegment(int row) {
     return scan.table.derived(segment).shape(row, reach(row));
-  }
-
-  @Override
-  public PreparedShape shapeAround(int row, Box box) {
-    return scan.table.shapeAround(segment, row, box);
   }
 
   @Override

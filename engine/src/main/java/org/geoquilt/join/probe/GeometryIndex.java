@@ -39,14 +39,8 @@ public interface GeometryIndex {
   /** GIANT only for a shape of which this node may hold just some fragments. */
   SpatialForm form(int row);
 
-  /** Whether the shapes are a table's, and so are known to be valid. */
-  boolean isStored();
-
   /** Null for a collection. */
   PreparedShape shape(int row);
-
-  /** Of a GIANT, at least all that is near the box. It may have to be fetched. */
-  PreparedShape shapeAround(int row, Box box);
 
   Vector geometry(int[] rows);
 

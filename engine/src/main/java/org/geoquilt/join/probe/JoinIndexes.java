@@ -26,13 +26,13 @@ public final class JoinIndexes {
 
   /**
    * Whether they decide the edge for the stored probes that reach nothing but what is held here.
+   * For probes that are shapes they give the pairs that intersect, which go on to {@link
+   * Refinement#amongIntersecting}.
    */
   public static boolean decide(JoinEdge edge, LookupSource side, Segment probes) {
     return edge.findsIndexedMatchesAtPoints()
         && side.srids().accepts(probes.srids())
-        && (probes.onlyPoints()
-            ? side.refinement().wherePointMustBeInArea(true) != null
-            : side.refinement().isIntersects());
+        && (!probes.onlyPoints() || side.refinement().wherePointMustBeInArea(true) != null);
   }
 
   /** Returns a bit for each shape of the probes' segment whose matches are all held here. */

@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.scan.StoredColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -7,7 +8,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
@@ -69,13 +69,13 @@ public final class Refinement {
     return holdsPoint ? Where.INTERIOR : function.equals("st_touches") ? Where.BOUNDARY : null;
   }
 
-  /** Whether the predicate holds of an area and a smaller shape, which lies INSIDE or ASTRIDE. */
-  boolean holds(AreaRelation relation, boolean areaIsProbe, boolean bothAreas) {
-    if (relation == AreaRelation.INSIDE) {
-      return (probeFirst == areaIsProbe ? FIRST_HOLDS_SECOND : SECOND_HOLDS_FIRST)
-          .contains(function);
+  /** Returns those of some pairs that intersect for which the predicate holds. */
+  public Matches amongIntersecting(StoredColumn probes, Matches pairs) {
+    if (isIntersects() || pairs.rows().length == 0) {
+      return pairs;
     }
-    return function.equals(bothAreas ? "st_overlaps" : "st_crosses");
+    Vector sideRows = pairs.side().geometries().geometry(pairs.rows());
+    return pairs.take(select(probes.take(pairs.probes()), sideRows, null));
   }
 
   /** The positions of the pairs for which the predicate holds. The distance may be null. */

@@ -70,10 +70,11 @@ public final class ShapeSearch {
     lookedUp.set(probe);
   }
 
-  /** Adds pairs that satisfy the predicate. Those that are this search's will be found. */
+  /** Adds stored pairs that intersect. The matches among them that are this search's will be found. */
   public void addKnown(Matches matches) {
-    known.add(
-        matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair])));
+    Matches own =
+        matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair]));
+    known.add(source.refinement().amongIntersecting(probes.stored, own));
   }
 
   private boolean owns(SideIndex side, int probe, int row) {

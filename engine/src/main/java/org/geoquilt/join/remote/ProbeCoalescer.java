@@ -85,17 +85,10 @@ public final class ProbeCoalescer implements BatchSource {
     for (int column = 0; column < group.getFirst().columns().size(); column++) {
       int index = column;
       List<Vector> parts = group.stream().map(batch -> batch.column(index)).toList();
-      boolean anchor = IntStream.of(anchors).anyMatch(other -> other == index);
-      StoredColumn stored = anchor ? StoredColumn.tiledBehind(parts.getFirst()) : null;
-      columns.add(stored == null ? values(parts) : stored.at(storedRows(parts)));
+      StoredColumn stored = StoredColumn.concat(parts);
+      columns.add(stored == null ? values(parts) : stored);
     }
     return new Batch(columns.getFirst().size(), columns);
-  }
-
-  private static int[] storedRows(List<Vector> parts) {
-    IntArrayList rows = new IntArrayList();
-    parts.forEach(part -> rows.addElements(rows.size(), StoredColumn.tiledBehind(part).rows));
-    return rows.toIntArray();
   }
 
   /** Any type that is stored alike will do. */

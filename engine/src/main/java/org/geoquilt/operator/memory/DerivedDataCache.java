@@ -130,6 +130,11 @@ public final class DerivedDataCache {
     return made;
   }
 
+  /** Replaces a {@link #value}, or counts one anew that has grown. */
+  public void put(Segment segment, Object what, Object value, long bytes) {
+    values.put(new Key(identity(segment), what), new Value(value, bytes));
+  }
+
   /** The {@link #value}, or null if the cache does not have it. */
   public <V> V valueIfPresent(Segment segment, Object what, Class<V> type) {
     Value known = values.getIfPresent(new Key(identity(segment), what));

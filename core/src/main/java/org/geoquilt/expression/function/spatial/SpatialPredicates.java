@@ -1,5 +1,14 @@
 package org.geoquilt.expression.function.spatial;
 
+import org.locationtech.jts.geom.Puntal;
+import org.geoquilt.geometry.Crossings;
+import java.util.function.BiFunction;
+import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.expression.function.BoxedCall;
+import org.geoquilt.expression.function.spatial.algorithm.ShapePairs;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.expression.eval.DeferredGiants;
+import org.geoquilt.expression.eval.Evaluator;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BYTEA;
@@ -58,15 +67,11 @@ public final class SpatialPredicates {
     registry
         .define("st_orderingequals", GEOMETRY, GEOMETRY)
         .returns(BOOLEAN, row -> ValueOrder.equal(GEOMETRY, row.get(0), row.get(1)));
-    registry
-        .define("st_relate", GEOMETRY, GEOMETRY)
-        .remembers(TEXT, PreparedPair.bodies((pair, _) -> pair.matrix().toString()));
-    registry
-        .define("st_relate", GEOMETRY, GEOMETRY, TEXT)
-        .remembers(
-            BOOLEAN,
-            PreparedPair.bodies(
-                (pair, row) -> pair.matrix().matches(nine(row.text(2).toUpperCase(Locale.ROOT)))));
+    ofMatrix(registry.define("st_relate", GEOMETRY, GEOMETRY), TEXT, (matrix, _) -> matrix.toString());
+    ofMatrix(
+        registry.define("st_relate", GEOMETRY, GEOMETRY, TEXT),
+        BOOLEAN,
+        (matrix, row) -> matrix.matches(nine(row.text(2).toUpperCase(Locale.ROOT))));
     registry
         .define("st_relatematch", TEXT, TEXT)
         .returns(BOOLEAN, row -> IntersectionMatrix.matches(nine(row.text(0)), nine(row.text(1))));
@@ -145,13 +150,69 @@ public final class SpatialPredicates {
       String name,
       Supplier<TopologyPredicate> predicate,
       Supplier<TopologyPredicate> converse) {
-
     registry
         .define(name, GEOMETRY, GEOMETRY)
-        .remembers(
+        .compiles(
             BOOLEAN,
-            PreparedPair.bodies(
-                (pair, row) -> !eitherEmpty(row) && pair.relate(predicate, converse)));
+            (call, arguments) ->
+                byMatrix(
+                    call,
+                    arguments,
+                    (first, second) -> PreparedPair.boxesLeaveOpen(predicate.get(), first, second),
+                    (matrix, _) -> PreparedPair.holds(predicate.get(), matrix),
+                    (pair, row) -> !eitherEmpty(row) && pair.relate(predicate, converse)));
+  }
+
+  /**
+   * Compiles a function of the DE-9IM matrix. Lines and areas in general position get it from their
+   * {@link Crossings}, for which a giant need not be fetched. The others take the exact body.
+   *
+   * @param needsMatrix says false of boxes that let the exact body answer at once
+   */
+  private static Evaluator byMatrix(
+      Expr.Call call,
+      List<Evaluator> arguments,
+      BiPredicate<Box, Box> needsMatrix,
+      BiFunction<IntersectionMatrix, Arguments, Object> ofMatrix,
+      BiFunction<PreparedPair, Arguments, Object> exact) {
+    ShapePairs pairs = new ShapePairs();
+    BoxedCall.Body ofWholes = PreparedPair.bodies(exact).get();
+    return BoxedCall.strict(
+        call,
+        arguments.stream().<Evaluator>map(DeferredGiants::new).toList(),
+        row -> {
+          Object first = row.get(0);
+          Object second = row.get(1);
+          boolean isDeferred = first instanceof GiantShape || second instanceof GiantShape;
+          Crossings crossings =
+              !(first instanceof Puntal || second instanceof Puntal)
+                      && (isDeferred
+                          || needsMatrix.test(ShapePairs.box(first), ShapePairs.box(second)))
+                  ? pairs.crossings(first, second)
+                  : null;
+          if (crossings != null) {
+            return ofMatrix.apply(crossings.matrix(), row);
+          }
+          row.values()[0] = ShapePairs.whole(first);
+          row.values()[1] = ShapePairs.whole(second);
+          return ofWholes.apply(row);
+        });
+  }
+
+  /** Defines a function that asks for the whole matrix. */
+  private static void ofMatrix(
+      FunctionRegistry.Definition definition,
+      Type result,
+      BiFunction<IntersectionMatrix, Arguments, Object> function) {
+    definition.compiles(
+        result,
+        (call, arguments) ->
+            byMatrix(
+                call,
+                arguments,
+                (_, _) -> true,
+                function,
+                (pair, row) -> function.apply(pair.matrix(), row)));
   }
 
   private static void ofBoxes(
@@ -169,7 +230,7 @@ public final class SpatialPredicates {
 
   /** The cells of a DE-9IM matrix or pattern. */
   private static String nine(String cells) {
-    if (!cells.matches("(?i)[TF*012]{9}")) {
+    if (cells.length() != 9 || !cells.chars().allMatch(cell -> "TtFf*012".indexOf(cell) >= 0)) {
       throw Arguments.invalid(
           "\"" + cells + "\" is not nine of the characters T, F, *, 0, 1 and 2");
     }

@@ -1,5 +1,7 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import org.geoquilt.geometry.Outline;
+import org.geoquilt.data.type.Geometries;
 import java.util.Optional;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.geometry.Box;
@@ -33,14 +35,27 @@ public final class IndexedGiant implements GiantShape {
 
   @Override
   public Optional<Geometry> within(Box window) {
-    if (!(whole instanceof Polygonal) || Dimensions.of(whole) != Dimensions.XY) {
-      return Optional.empty();
-    }
+    return whole instanceof Polygonal && isFlat()
+        ? new WindowClip(edges(), window).clipped(whole.getFactory())
+        : Optional.empty();
+  }
+
+  @Override
+  public Outline outlineIn(Box window) {
+    return whole instanceof Polygonal ? Outline.of(edges(), window, Geometries.factory(whole.getSRID())) : null;
+  }
+
+  @Override
+  public boolean isFlat() {
+    return Dimensions.of(whole) == Dimensions.XY;
+  }
+
+  private PreparedShape edges() {
     if (edges == null) {
       edges = PreparedShape.uncut(whole);
     } else if (++clips == CLIPS_BEFORE_INDEXING) {
       edges = PreparedShape.ofValid(whole);
     }
-    return new WindowClip(edges, window).clipped(whole.getFactory());
+    return edges;
   }
 }

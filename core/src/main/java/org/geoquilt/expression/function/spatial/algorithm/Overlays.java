@@ -6,7 +6,6 @@ import java.util.List;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
-import org.geoquilt.geometry.AreaRelation;
 import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.geometry.PreparedShape;
@@ -45,25 +44,7 @@ public final class Overlays {
 
   /** The operation is one of {@link OverlayNG}'s. */
   public static Geometry overlay(Geometry one, Geometry other, int operation) {
-    if (operation == OverlayNG.INTERSECTION && isWellInside(one, other)) {
-      return asOverlaid((Polygon) one);
-    } else if (operation == OverlayNG.INTERSECTION && isWellInside(other, one)) {
-      return asOverlaid((Polygon) other);
-    }
     return OverlayNGRobust.overlay(one, other, operation);
-  }
-
-  /** Containment first: whether the one is a valid, flat polygon in the interior of an area. */
-  private static boolean isWellInside(Geometry inner, Geometry outer) {
-    return inner instanceof Polygon
-        && outer instanceof Polygonal
-        && outer.getEnvelopeInternal().covers(inner.getEnvelopeInternal())
-        && Dimensions.of(inner) == Dimensions.XY
-        && Dimensions.of(outer) == Dimensions.XY
-        && AreaRelation.of(PreparedShape.uncut(inner), PreparedShape.uncut(outer))
-            == AreaRelation.INSIDE
-        && inner.isValid()
-        && !Irregularities.partsMayOverlap(outer);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import org.locationtech.jts.geom.Envelope;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -258,15 +259,32 @@ public final class PreparedPair {
                   part ->
                       part.get(Location.INTERIOR, Location.INTERIOR) == Dimension.A
                           && informed(predicate.get(), part).isKnown());
-      TopologyPredicate answer = informed(predicate.get(), matrix);
-      answer.finish();
-      return answer.value();
+      return holds(predicate.get(), matrix);
     }
     return larger.repeated
         ? larger
             .topology()
             .evaluate(smaller.flat(), (larger.equals(first) ? predicate : converse).get())
         : RelateNG.relate(first.flat(), second.flat(), predicate.get());
+  }
+
+  /** Returns whether a predicate that has not been used holds of shapes with this matrix. */
+  public static boolean holds(TopologyPredicate predicate, IntersectionMatrix matrix) {
+    informed(predicate, matrix).finish();
+    return predicate.value();
+  }
+
+  /** Returns false if the boxes of two shapes settle a predicate that implies contact. */
+  public static boolean boxesLeaveOpen(TopologyPredicate predicate, Box one, Box other) {
+    if (one.isEmpty() || other.isEmpty() || !one.intersects(other)) {
+      return false;
+    }
+    predicate.init(envelope(one), envelope(other));
+    return !predicate.isKnown();
+  }
+
+  private static Envelope envelope(Box box) {
+    return new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY());
   }
 
   private boolean keepClear() {

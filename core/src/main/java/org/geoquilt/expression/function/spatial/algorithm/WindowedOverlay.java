@@ -1,5 +1,10 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
+import org.geoquilt.geometry.CrossingOverlay;
+import org.geoquilt.geometry.Crossings;
+import static org.geoquilt.expression.function.spatial.algorithm.ShapePairs.box;
+import static org.geoquilt.expression.function.spatial.algorithm.ShapePairs.whole;
+
 import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
@@ -14,7 +19,7 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
 
 /**
  * Clip, then overlay: an intersection or a difference, whose result lies within one of its shapes.
- * If the other is a giant area, its {@link WindowClip} takes its place, so the cost is that of the
+ * Shapes in general position need only a {@link CrossingOverlay}. Otherwise, if the other is a giant area, its {@link WindowClip} takes its place, so the cost is that of the
  * edges nearby. Each argument is a {@link Geometry} or a {@link GiantShape}, with the same result.
  * For one thread.
  */
@@ -22,12 +27,9 @@ public final class WindowedOverlay {
   /** Beyond this, a frame's arithmetic could overflow. */
   private static final double GREATEST_COORDINATE = 1e100;
 
-  private static final int MOST_VERTICES_KEPT = 1_000_000;
-
   private final int operation;
   private final BinaryOperator<Geometry> ofWholes;
-  private final IdentityHashMap<Geometry, GiantShape> indexed = new IdentityHashMap<>();
-  private long indexedVertices;
+  private final ShapePairs pairs = new ShapePairs();
 
   /**
    * @param operation {@link OverlayNG#INTERSECTION} or {@link OverlayNG#DIFFERENCE}
@@ -39,6 +41,10 @@ public final class WindowedOverlay {
   }
 
   public Geometry apply(Object first, Object second) {
+    Geometry traced = byCrossings(first, second);
+    if (traced != null) {
+      return traced;
+    }
     boolean clipsFirst =
         operation == OverlayNG.INTERSECTION && box(first).margin() > box(second).margin();
     Object large = clipsFirst ? first : second;
@@ -55,7 +61,7 @@ public final class WindowedOverlay {
   }
 
   private Optional<Geometry> standIn(Object large, Geometry small) {
-    GiantShape giant = asGiant(large);
+    GiantShape giant = pairs.asGiant(large);
     if (giant == null
         || small.isEmpty()
         || Overlays.isMixed(small)
@@ -66,27 +72,27 @@ public final class WindowedOverlay {
     return giant.within(Box.of(small)).filter(near -> near.getSRID() == small.getSRID());
   }
 
-  /** Null for an ordinary shape, and for one that cannot be clipped by its chains. */
-  private GiantShape asGiant(Object shape) {
-    if (!(shape instanceof Geometry whole)) {
-      return (GiantShape) shape;
+  /** Returns null unless the shapes are flat, and in general position. */
+  private Geometry byCrossings(Object first, Object second) {
+    boolean isIntersection = operation == OverlayNG.INTERSECTION;
+    Crossings crossings =
+        isFlat(first)
+                && isFlat(second)
+                && box(first).intersects(box(second))
+                && (isIntersection || pairs.asGiant(first) == null)
+            ? pairs.crossings(first, second)
+            : null;
+    if (crossings == null) {
+      return null;
     }
-    if (!indexed.containsKey(whole) && whole.getNumPoints() > Presence.ORDINARY_VERTICES) {
-      indexedVertices += whole.getNumPoints();
-      if (indexedVertices > MOST_VERTICES_KEPT && indexed.size() > 1) {
-        indexed.clear();
-        indexedVertices = whole.getNumPoints();
-      }
-      indexed.put(whole, EdgeChains.suit(whole) ? new IndexedGiant(whole) : null);
-    }
-    return indexed.get(whole);
+    return isIntersection
+        ? CrossingOverlay.intersection(crossings)
+        : CrossingOverlay.difference(crossings);
   }
 
-  private static Box box(Object shape) {
-    return shape instanceof GiantShape giant ? giant.box() : Box.of((Geometry) shape);
-  }
-
-  private static Geometry whole(Object shape) {
-    return shape instanceof GiantShape giant ? giant.whole() : (Geometry) shape;
+  private static boolean isFlat(Object shape) {
+    return shape instanceof GiantShape giant
+        ? giant.isFlat()
+        : Dimensions.of((Geometry) shape) == Dimensions.XY;
   }
 }

@@ -1,24 +1,25 @@
-package org.geoquilt.join.pipeline;
+package org.geoquilt.join.probe;
 
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.plan.JoinEdge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.join.SpatialJoinOperator;
-import org.geoquilt.join.probe.BatchIndex;
-import org.geoquilt.join.probe.DistanceTest;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.PointProbes;
-import org.geoquilt.join.probe.PointSearch;
-import org.geoquilt.join.probe.SidePages;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 
-/** The places that match a join's one broadcast shape, as a {@link WindowFilter} tests them. */
-sealed interface WindowRegion {
+/**
+ * The places that match a join's one broadcast shape: a box, a drawn polygon, or all within a
+ * distance of something. It tells whether a box lies inside, outside or in doubt, which decides
+ * whole runs of stored points, lines and polygons unread.
+ */
+public sealed interface WindowRegion {
   /** How many of the places in a box match. */
   enum Overlap {
     NONE,
@@ -31,18 +32,52 @@ sealed interface WindowRegion {
   /** Returns the positions of exactly those of some stored points that match, in any order. */
   IntArrayList select(StoredColumn points);
 
-  /** Returns null unless the join drops those of a segment's points that miss one shape. */
-  static WindowRegion of(SpatialJoinOperator join, Segment points, Runnable checkpoint) {
-    LookupSource side = join.side();
-    if (!side.pages().equals(SidePages.NONE)
-        || !side.srids().accepts(points.srids())
+  /** Returns the same for the lines, polygons or points whose stored boxes lie in this one. */
+  default Overlap overlapOfShapes(Box box) {
+    return overlap(box);
+  }
+
+  /** Adds the positions of the stored shapes that surely match, and of those that are in doubt. */
+  default void sort(StoredColumn shapes, IntArrayList matching, IntArrayList doubtful) {
+    PackedRTree runs = SegmentIndex.of(shapes.segment).runs;
+    int run = -1;
+    Overlap ofRun = Overlap.UNKNOWN;
+    for (int at = 0; at < shapes.size(); at++) {
+      int row = shapes.rows[at];
+      if (row < 0 || shapes.segment.form(row) == SpatialForm.PLACELESS) {
+        doubtful.add(at);
+        continue;
+      } else if (row / Segment.RUN_ROWS != run) {
+        run = row / Segment.RUN_ROWS;
+        ofRun = overlapIfBounded(runs.leaf(run));
+      }
+      switch (ofRun == Overlap.UNKNOWN
+          ? overlapIfBounded(SegmentIndex.box(shapes.segment, row))
+          : ofRun) {
+        case ALL -> matching.add(at);
+        case UNKNOWN -> doubtful.add(at);
+        case NONE -> {}
+      }
+    }
+  }
+
+  private Overlap overlapIfBounded(Box box) {
+    return !box.isEmpty() && Double.isFinite(box.margin()) ? overlapOfShapes(box) : Overlap.UNKNOWN;
+  }
+
+  /** Returns null unless the side is one shape, with which the segment's rows can be compared. */
+  static WindowRegion of(JoinEdge edge, LookupSource side, Segment probes, Runnable checkpoint) {
+    if (!(edge.side() instanceof JoinSide.BroadcastSide)
+        || edge.probe().distance() != null
+        || !side.pages().equals(SidePages.NONE)
+        || !side.srids().accepts(probes.srids())
         || !(side.indexes().getFirst().geometries() instanceof BatchIndex window)
         || window.size() != 1
         || window.reach(0).isEmpty()) {
       return null;
     }
     Geometry shape = (Geometry) window.geometry(new int[1]).get(0);
-    return switch (join.plan.predicate().reach()) {
+    return switch (edge.predicate().reach()) {
       case INTERSECTION ->
           ofArea(shape, window.shape(0), side.refinement().wherePointMustBeInArea(true));
       case BOXES ->
@@ -50,10 +85,10 @@ sealed interface WindowRegion {
               ? new Rectangle(Box.of(shape).inSinglePrecision(), true)
               : null;
       case PLANAR, GEODESIC -> {
-        DistanceTest test = DistanceTest.of(join.plan.predicate());
+        DistanceTest test = DistanceTest.of(edge.predicate());
         yield test != null
                 && DistanceTest.suits(window.distance(0))
-                && test.metric().suits(SegmentIndex.of(points).runs.bounds())
+                && test.metric().suits(SegmentIndex.of(probes).runs.bounds())
                 && window.indexed(0, test.metric()) != null
             ? new Vicinity(window, test, side, checkpoint)
             : null;
@@ -114,6 +149,13 @@ sealed interface WindowRegion {
       return shape.misses(box) ? Overlap.NONE : shape.encloses(box) ? Overlap.ALL : Overlap.UNKNOWN;
     }
 
+    /** A polygon that has collapsed has no interior, and so is not within anything. */
+    @Override
+    public Overlap overlapOfShapes(Box box) {
+      Overlap overlap = overlap(box);
+      return overlap == Overlap.ALL && where == Where.INTERIOR ? Overlap.UNKNOWN : overlap;
+    }
+
     @Override
     public IntArrayList select(StoredColumn points) {
       IntArrayList found = new IntArrayList(points.size());
@@ -136,6 +178,13 @@ sealed interface WindowRegion {
         case FARTHER -> Overlap.NONE;
         case TOO_CLOSE_TO_CALL -> Overlap.UNKNOWN;
       };
+    }
+
+    /** On the globe an edge may leave the box of its ends. */
+    @Override
+    public Overlap overlapOfShapes(Box box) {
+      Overlap overlap = overlap(box);
+      return overlap == Overlap.NONE && test.metric().isGeodesic() ? Overlap.UNKNOWN : overlap;
     }
 
     @Override

@@ -1,0 +1,196 @@
+package org.geoquilt.geometry;
+
+import java.util.List;
+import org.locationtech.jts.geom.Dimension;
+import java.util.ArrayList;
+import org.locationtech.jts.algorithm.PointLocation;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.Stream;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.Polygon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.locationtech.jts.algorithm.Orientation;
+import org.locationtech.jts.algorithm.CGAlgorithmsDD;
+
+/**
+ * An intersection or a difference from {@link Crossings}, after Weiler and Atherton: each outline
+ * is cut at the crossings, and the pieces on the right side of the other are joined.
+ *
+ * <p>Law: for whole shapes the result is OverlayNG's, vertex for vertex, except that points are
+ * sorted. So nothing that is computed from it shows which of the two made it.
+ */
+public final class CrossingOverlay {
+  private final Crossings crossings;
+  private final GeometryFactory factory;
+  private final Coordinate[] places;
+  private final List<Piece> pieces = new ArrayList<>();
+
+  /** The crossings are the first nodes, and the starts of chains follow. */
+  private int nodes;
+
+  /** A run of a chain between two nodes. */
+  private record Piece(int from, List<Coordinate> path, int to) {}
+
+  private CrossingOverlay(Crossings crossings) {
+    this.crossings = crossings;
+    factory = crossings.first.factory;
+    nodes = crossings.size();
+    places = new Coordinate[nodes];
+    double[] firstXy = crossings.first.chains.xy;
+    double[] secondXy = crossings.second.chains.xy;
+    for (int node = 0; node < nodes; node++) {
+      int one = crossings.firstEdges.getInt(node);
+      int other = crossings.secondEdges.getInt(node);
+      places[node] =
+          CGAlgorithmsDD.intersection(
+              vertex(firstXy, one),
+              vertex(firstXy, one + 2),
+              vertex(secondXy, other),
+              vertex(secondXy, other + 2));
+    }
+  }
+
+  /** Returns null if a line is not simple, or if the result may have a hole. */
+  public static Geometry intersection(Crossings crossings) {
+    return new CrossingOverlay(crossings).overlay(true);
+  }
+
+  /** Returns the first shape without the second, or null as above, or if the second is a line. */
+  public static Geometry difference(Crossings crossings) {
+    return crossings.second.isArea() ? new CrossingOverlay(crossings).overlay(false) : null;
+  }
+
+  private Geometry overlay(boolean keepsInside) {
+    Outline first = crossings.first;
+    Outline second = crossings.second;
+    if (!first.isSimple() || !second.isSimple() || Arrays.asList(places).contains(null)) {
+      return null;
+    } else if (!first.isArea() && !second.isArea()) {
+      return together(Stream.of(places).sorted().map(factory::createPoint).toList(), Dimension.L);
+    }
+    if (second.isArea()) {
+      cut(first, crossings.firstEdges, second, keepsInside);
+    }
+    if (first.isArea()) {
+      cut(second, crossings.secondEdges, first, true);
+    }
+    if (first.isArea() && second.isArea()) {
+      return polygons();
+    }
+    List<Geometry> lines = new ArrayList<>();
+    for (Piece piece : pieces) {
+      lines.add(factory.createLineString(piece.path.toArray(Coordinate[]::new)));
+    }
+    return together(lines, Dimension.L);
+  }
+
+  private Geometry together(List<? extends Geometry> parts, int dimensionIfNone) {
+    return parts.isEmpty() ? factory.createEmpty(dimensionIfNone) : factory.buildGeometry(parts);
+  }
+
+  /** Adds the pieces of an outline that lie on one side of an area. */
+  private void cut(Outline own, IntArrayList edges, Outline area, boolean keepsInside) {
+    double[] xy = own.chains.xy;
+    int[] order = alongChains(xy, edges);
+    int next = 0;
+    int at = 0;
+    for (int end : own.chains.chainEnds()) {
+      boolean isKept = area.holds(xy[at], xy[at + 1]) == keepsInside;
+      int start = nodes++;
+      int from = start;
+      List<Coordinate> path = new ArrayList<>();
+      for (; at < 2 * end; at += 2) {
+        if (isKept) {
+          path.add(vertex(xy, at));
+        }
+        for (; next < order.length && edges.getInt(order[next]) == at; next++) {
+          path.add(places[order[next]]);
+          if (isKept) {
+            pieces.add(new Piece(from, path, order[next]));
+            path = new ArrayList<>();
+          }
+          from = order[next];
+          isKept = !isKept;
+        }
+      }
+      if (isKept) {
+        pieces.add(new Piece(from, path, start));
+      }
+    }
+  }
+
+  private int[] alongChains(double[] xy, IntArrayList edges) {
+    int[] order = new int[edges.size()];
+    Arrays.setAll(order, node -> node);
+    IntArrays.quickSort(
+        order,
+        (one, other) -> {
+          int edge = edges.getInt(one);
+          return edge != edges.getInt(other)
+              ? Integer.compare(edge, edges.getInt(other))
+              : Double.compare(
+                  places[one].distance(vertex(xy, edge)), places[other].distance(vertex(xy, edge)));
+        });
+    return order;
+  }
+
+  /** Two pieces meet at each node, so following them makes rings. */
+  private Geometry polygons() {
+    // The sum of the numbers of a node's two pieces gives either from the other.
+    int[] sums = new int[nodes];
+    for (int piece = 0; piece < pieces.size(); piece++) {
+      sums[pieces.get(piece).from] += piece;
+      sums[pieces.get(piece).to] += piece;
+    }
+    boolean[] used = new boolean[pieces.size()];
+    List<Polygon> polygons = new ArrayList<>();
+    for (int first = 0; first < used.length; first++) {
+      List<Coordinate> ring = new ArrayList<>();
+      for (int at = first, node = pieces.get(first).from; !used[at]; at = sums[node] - at) {
+        used[at] = true;
+        Piece piece = pieces.get(at);
+        List<Coordinate> path = piece.from == node ? piece.path : piece.path.reversed();
+        for (int vertex = 0; vertex < path.size() - 1; vertex++) {
+          ring.add(path.get(vertex));
+        }
+        node = piece.from == node ? piece.to : piece.from;
+      }
+      if (!ring.isEmpty()) {
+        polygons.add(shell(ring, pieces.get(first).path.size()));
+      }
+    }
+    return mayNest(polygons) ? null : together(polygons, Dimension.A);
+  }
+
+  /** As in OverlayNG, it runs clockwise from the second vertex of its first piece. */
+  private Polygon shell(List<Coordinate> ring, int firstPiece) {
+    int size = ring.size();
+    Coordinate[] vertices = new Coordinate[size + 1];
+    Arrays.setAll(vertices, at -> ring.get((at + 1) % size));
+    if (Orientation.isCCW(vertices)) {
+      Arrays.setAll(vertices, at -> ring.get((size + firstPiece - 2 - at) % size));
+    }
+    return factory.createPolygon(vertices);
+  }
+
+  private static boolean mayNest(List<Polygon> polygons) {
+    for (int outer = 0; polygons.size() > 1 && outer < polygons.size(); outer++) {
+      Polygon shell = polygons.get(outer);
+      for (int inner = 0; inner < polygons.size(); inner++) {
+        if (inner != outer
+            && shell.getEnvelopeInternal().covers(polygons.get(inner).getEnvelopeInternal())
+            && PointLocation.isInRing(polygons.get(inner).getCoordinate(), shell.getCoordinates())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Coordinate vertex(double[] xy, int at) {
+    return new Coordinate(xy[at], xy[at + 1]);
+  }
+}
