@@ -47,6 +47,7 @@ public final class PointTree {
   private PreparedFragment fragment;
   private Where where;
   private IntArrayList found;
+  private boolean hasMetAnEdge;
 
   /** A point with a NaN coordinate is nowhere. */
   public PointTree(double[] x, double[] y) {
@@ -183,6 +184,11 @@ public final class PointTree {
         });
   }
 
+  /** Whether any test so far has found a point on an edge, a line or a point of its shape. */
+  public boolean hasMetAnEdge() {
+    return hasMetAnEdge;
+  }
+
   /** Makes the points in a box the candidates, and returns false if they are more than so many. */
   private boolean gatherFew(Box box, int most) {
     candidates.clear();
@@ -202,6 +208,7 @@ public final class PointTree {
         fragment.anyEdge(
             new Box(pointX, pointY, pointX, pointY),
             edge -> EdgePredicates.holds(fragment.xy, edge, pointX, pointY));
+    hasMetAnEdge |= onEdge;
     if (onEdge
         ? where != Where.INTERIOR
         : fragment.isArea && where != Where.BOUNDARY && fragment.isInside(pointX, pointY)) {
@@ -362,6 +369,7 @@ public final class PointTree {
     boolean inside = cornerInside;
     for (int i = from; i < to; i++) {
       if (EdgePredicates.holds(xy, stack[i], pointX, pointY)) {
+        hasMetAnEdge = true;
         return where != Where.INTERIOR;
       }
       inside ^= EdgePredicates.separates(xy, stack[i], cornerX, cornerY, pointX, pointY);

@@ -1,5 +1,10 @@
 package org.geoquilt.scan;
 
+import java.util.BitSet;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.EdgeChains;
+import org.geoquilt.data.vector.MeasurableShapes;
+import org.locationtech.jts.geom.Geometry;
 import java.util.List;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.data.vector.StoredShapes;
@@ -34,7 +39,7 @@ import org.geoquilt.storage.Segment;
  * Late materialisation: some rows of one column of a segment, read only when they are asked for. A
  * join looks behind it, and so decodes no geometry.
  */
-public final class StoredColumn extends LazyVector implements StoredShapes {
+public final class StoredColumn extends LazyVector implements StoredShapes, MeasurableShapes {
   /** More than any shape takes that has too few vertices to be a giant, and has no Z or M. */
   private static final long LARGE_SHAPE_BYTES = 3L * Double.BYTES * Presence.ORDINARY_VERTICES;
 
@@ -313,6 +318,33 @@ public final class StoredColumn extends LazyVector implements StoredShapes {
     }
     DistinctRows distinct = DistinctRows.of(rows);
     return new DictionaryVector(at(distinct.values()), distinct.positions());
+  }
+
+  /** A shape with a coordinate that is not finite is stored with another box, and so is read. */
+  @Override
+  public Box[] boxes() {
+    if (!hasShapes() || isLoaded()) {
+      return null;
+    }
+    BitSet odd = table.derived(segment).withoutChains();
+    Box[] boxes = new Box[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      int row = rows[i];
+      if (i > 0 && row == rows[i - 1]) {
+        boxes[i] = boxes[i - 1];
+      } else if (row >= 0) {
+        boxes[i] =
+            !odd.get(row)
+                ? SegmentIndex.box(segment, row)
+                : at(new int[] {row}).get(0) instanceof Geometry shape ? Box.of(shape) : null;
+      }
+    }
+    return boxes;
+  }
+
+  @Override
+  public double[] distancesTo(Vector others, Metric metric) {
+    return hasShapes() ? StoredDistances.between(this, others, metric) : null;
   }
 
   @Override

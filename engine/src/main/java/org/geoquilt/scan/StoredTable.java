@@ -112,10 +112,24 @@ public final class StoredTable {
         : derived(segment).shape(row, box);
   }
 
-  /** Of a row that is not a giant. Null for a collection on the plane. */
+  /** Of the whole shape, which for a giant may have to be fetched. Null for a collection on the plane. */
   public IndexedShape indexed(Segment segment, int row, Metric metric) {
-    return derived(segment).indexed(row, metric);
+    if (segment.form(row) != SpatialForm.GIANT) {
+      return derived(segment).indexed(row, metric);
+    }
+    Supplier<IndexedShape> make =
+        () ->
+            metric.isGeodesic()
+                ? IndexedShape.of(whole(segment, row), metric)
+                : IndexedShape.onPlane(wholeShape(segment, row));
+    return context
+        .memory()
+        .cache()
+        .value(
+            segment, new WholeIndex(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
   }
+
+  private record WholeIndex(int row, boolean onGlobe) {}
 
   /** The edges of all the fragments of a giant that are held here, as arcs. */
   public List<GeodesicShape> arcs(long home, long rowId, Box box) {

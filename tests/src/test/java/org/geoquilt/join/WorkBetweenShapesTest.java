@@ -45,6 +45,7 @@ class WorkBetweenShapesTest {
           """
           SELECT p.id, z.id, ST_Distance(p.g, z.g) FROM {plots} p JOIN {zones} z
           ON ST_DWithin(p.g, z.g, 0.03) AND p.day - z.day BETWEEN 1 AND 6""",
+          "SELECT p.id, z.id, p.g @ z.g FROM {plots} p LEFT JOIN {zones} z ON p.g && z.g",
           "SELECT id FROM {odd} p WHERE ST_Within(g, ST_Buffer(ST_Point(0.5, 0.5, 4326), 0.3))",
           "SELECT id FROM {odd} p WHERE ST_CoveredBy(g, ST_MakeEnvelope(0.1, 0.2, 0.7, 0.9, 4326))",
           "SELECT id FROM {plots} p WHERE ST_DWithin(g::geography, 'POINT(0.4 0.6)', 30000)",

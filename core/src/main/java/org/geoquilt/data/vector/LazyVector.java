@@ -1,5 +1,6 @@
 package org.geoquilt.data.vector;
 
+import org.geoquilt.geometry.Box;
 import java.util.OptionalInt;
 
 /**
@@ -47,6 +48,11 @@ public abstract non-sealed class LazyVector implements Vector {
   /** The values, but with a {@code GiantShape} in place of any shape that is dear to fetch. */
   public Vector withGiantsDeferred() {
     return this;
+  }
+
+  /** The boxes of these shapes, with null for NULL, if they are known unread; otherwise null. */
+  public Box[] boxes() {
+    return null;
   }
 
   /** These shapes, if they are a segment's lines or polygons; otherwise null. */

@@ -222,7 +222,7 @@ public final class Places {
     Shape shape = shapes[row];
     if (shape.indexed == null) {
       shape.indexed =
-          stored == null || shape.isGiant
+          stored == null
               ? IndexedShape.of(decoded(row), metric)
               : stored.table.indexed(stored.segment, stored.rows[row], metric);
     }

@@ -204,6 +204,17 @@ public final class JoinIndex extends DerivedDataCache.Index {
     int account = accounts[block];
     if (pairs != null || account == UNAVAILABLE) {
       return pairs;
+    } else if (kind.where != Where.ANYWHERE) {
+      // Few blocks have a point on an edge, so the index for intersection serves nearly all.
+      JoinIndex wider = of(probes.segment, shapes, new Kind(Where.ANYWHERE, kind.pairs), cache);
+      JoinIndexBlock touching = wider.block(block, wanted, probes, shapes, context);
+      pairs = touching == null ? null : touching.narrowedTo(kind.where);
+      if (pairs != null) {
+        keep(block, pairs, context.memory());
+      }
+      if (touching == null || pairs != null) {
+        return pairs;
+      }
     }
     int from = block << blockShift;
     int rows = rowsOf(block, probes.segment);

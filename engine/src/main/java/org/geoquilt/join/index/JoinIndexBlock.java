@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
+import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.scan.BlockRows;
 import org.geoquilt.scan.LiveRows;
 
@@ -28,6 +29,9 @@ public final class JoinIndexBlock {
   private final int listCount;
   private final boolean isEmpty;
 
+  /** True only if the probes are points, and each lies in the interior of every shape on its list. */
+  private boolean isAllInterior;
+
   /** Null until {@link IndexSummaries} has made and counted it. */
   BlockSummary summary;
 
@@ -49,7 +53,26 @@ public final class JoinIndexBlock {
         shapes);
   }
 
-  /** For this process alone: the lengths of the four arrays, and then their values. */
+  /** Notes, before the block is shared, that no point lies on an edge. */
+  JoinIndexBlock allInterior(boolean isSo) {
+    isAllInterior = isSo;
+    return this;
+  }
+
+  /** Returns its pairs whose points lie in one part of their shapes, or null if it cannot tell. */
+  JoinIndexBlock narrowedTo(Where where) {
+    if (!isAllInterior && !isEmpty) {
+      return null;
+    }
+    return isEmpty || where == Where.BOUNDARY
+        ? NONE
+        : new JoinIndexBlock(narrowLists, wideLists, starts, shapes);
+  }
+
+  /**
+   * For this machine alone: the lengths of the four arrays, their values, padding, and a last byte
+   * that is 1 if all points are known to be interior.
+   */
   byte[] encode() {
     byte[] narrow = narrowLists == null ? new byte[0] : narrowLists;
     char[] wide = wideLists == null ? new char[0] : wideLists;
@@ -57,7 +80,7 @@ public final class JoinIndexBlock {
     int[] lengths = {narrow.length, wide.length, starts.length, shapes.length};
     int ints = out.asIntBuffer().put(lengths).put(starts).put(shapes).position();
     out.position(Integer.BYTES * ints).put(narrow).asCharBuffer().put(wide);
-    return out.array();
+    return out.put(out.limit() - 1, (byte) (isAllInterior ? 1 : 0)).array();
   }
 
   static JoinIndexBlock decode(byte[] encoded) {
@@ -70,7 +93,7 @@ public final class JoinIndexBlock {
     ints.get(starts).get(shapes);
     in.position(Integer.BYTES * ints.position()).get(narrow).asCharBuffer().get(wide);
     return new JoinIndexBlock(
-        narrow.length == 0 ? null : narrow, wide.length == 0 ? null : wide, starts, shapes);
+        narrow.length == 0 ? null : narrow, wide.length == 0 ? null : wide, starts, shapes).allInterior(encoded[encoded.length - 1] == 1);
   }
 
   private static byte[] narrow(char[] lists) {

@@ -63,16 +63,16 @@ final class JoinIndexBuilder {
 
   /** Null if prepared shapes cannot settle some pair, or if there are too many. */
   JoinIndexBlock find() {
-    if (segment.onlyPoints()) {
-      findForPoints();
+    PointTree points = segment.onlyPoints() ? StoredColumn.points(segment, rows) : null;
+    if (points != null) {
+      findForPoints(points);
     } else {
       findForShapes();
     }
-    return hopeless ? null : block.build();
+    return hopeless ? null : block.build().allInterior(points != null && !points.hasMetAnEdge());
   }
 
-  private void findForPoints() {
-    PointTree points = StoredColumn.points(segment, rows);
+  private void findForPoints(PointTree points) {
     BitSet foreign = pointsOfOtherKeys();
     SegmentIndex index = SegmentIndex.of(shapes);
     SegmentIndex.RowVisitor test =

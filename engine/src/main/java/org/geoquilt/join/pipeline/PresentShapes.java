@@ -46,19 +46,17 @@ final class PresentShapes {
       int tiled = scan.columns().indexOf(split.segment.tiledColumn());
       RunsInRanges runs = geometries.runsIn(mine);
       joins.forEach(join -> join.reduce(geometries, tiled, runs.mostRows()));
-      long[] within = split.table.derived(split.segment).shapesWithin(mine);
       int[] rows =
           Arrays.stream(geometries.near(mine))
               .filter(
                   row ->
-                      (within[row / Long.SIZE] >>> row & 1) != 0
-                          || (geometries.form(row) == SpatialForm.ORDINARY
-                              ? read.isEmpty()
-                                  || read.stream()
-                                      .noneMatch(
-                                          share ->
-                                              share.gave(split.segment, row, geometries.reach(row)))
-                              : mine.contains(split.segment.homeKey(row))))
+                      geometries.form(row) == SpatialForm.ORDINARY
+                          ? read.isEmpty()
+                              || runs.inside().get(row / Segment.RUN_ROWS)
+                              || read.stream()
+                                  .noneMatch(
+                                      share -> share.gave(split.segment, row, geometries.reach(row)))
+                          : mine.contains(split.segment.homeKey(row)))
               .toArray();
       for (int from = 0; from < rows.length; from += Batch.TARGET_ROWS) {
         batches.add(

@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
@@ -59,6 +60,9 @@ public final class BatchIndex implements GeometryIndex {
 
   private final PackedRTree tree;
 
+  /** The boxes as {@code &&} compares them, if the reaches are far wider; otherwise null. */
+  private final PackedRTree compared;
+
   /**
    * Indexes geometries.
    *
@@ -97,6 +101,10 @@ public final class BatchIndex implements GeometryIndex {
       leaves[leaf] = reaches[order[leaf]];
     }
     tree = PackedRTree.over(leaves);
+    compared =
+        expansion.reach() == Reach.BOXES && expansion.side().giants() > 0
+            ? PackedRTree.over(Arrays.stream(order).mapToObj(row -> boxes[row]).toArray(Box[]::new))
+            : null;
   }
 
   /** The probes of an edge. The distance may be null. */
@@ -169,16 +177,20 @@ public final class BatchIndex implements GeometryIndex {
     return tree.any(box, leaf -> among.test(order[leaf]) && mayReach(order[leaf], box));
   }
 
-  /** Visits exactly the rows whose reach meets the box. */
+  /** Visits the rows whose reach meets the box, unless that only leads them to a giant's home. */
   void search(Box box, IntConsumer visitor) {
-    tree.search(
-        box,
+    IntConsumer ofLeaf =
         leaf -> {
           // A box without bounds meets even the empty one.
           if (reaches[order[leaf]].intersects(box) && !reaches[order[leaf]].isEmpty()) {
             visitor.accept(order[leaf]);
           }
-        });
+        };
+    if (compared == null) {
+      tree.search(box, ofLeaf);
+    } else {
+      compared.search(box.inSinglePrecision(), ofLeaf);
+    }
   }
 
   @Override

@@ -1,5 +1,11 @@
 package org.geoquilt.expression.function.spatial;
 
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.locationtech.jts.geom.Puntal;
 import org.geoquilt.geometry.Crossings;
 import java.util.function.BiFunction;
@@ -219,13 +225,44 @@ public final class SpatialPredicates {
       FunctionRegistry registry, String symbol, BiPredicate<Box, Box> test) {
     registry
         .define(symbol, GEOMETRY, GEOMETRY)
-        .returns(
-            BOOLEAN,
-            row ->
-                !eitherEmpty(row)
-                    && test.test(
-                        Box.of(row.shape(0)).inSinglePrecision(),
-                        Box.of(row.shape(1)).inSinglePrecision()));
+        .kernel(_ -> shapes -> compareBoxes(boxes(shapes[0]), boxes(shapes[1]), test))
+        .returns(BOOLEAN, row -> compare(Box.of(row.shape(0)), Box.of(row.shape(1)), test));
+  }
+
+  private static boolean compare(Box one, Box other, BiPredicate<Box, Box> test) {
+    return !one.isEmpty()
+        && !other.isEmpty()
+        && test.test(one.inSinglePrecision(), other.inSinglePrecision());
+  }
+
+  private static Vector compareBoxes(Box[] some, Box[] others, BiPredicate<Box, Box> test) {
+    long[] truths = new long[some.length];
+    boolean[] nulls = new boolean[some.length];
+    for (int row = 0; row < truths.length; row++) {
+      nulls[row] = some[row] == null || others[row] == null;
+      truths[row] = !nulls[row] && compare(some[row], others[row], test) ? 1 : 0;
+    }
+    return new LongVector(truths, nulls);
+  }
+
+  /** Returns the box of each shape, or null for NULL, and reads no shape if that can be helped. */
+  private static Box[] boxes(Vector shapes) {
+    if (shapes instanceof DictionaryVector(Vector entries, int[] ids)
+        && !(entries instanceof ObjectVector)) {
+      return boxes(entries.take(ids));
+    }
+    Box[] boxes = shapes instanceof LazyVector lazy ? lazy.boxes() : null;
+    if (boxes == null) {
+      PointColumn points = PointColumn.of(shapes);
+      boxes = new Box[shapes.size()];
+      for (int row = 0; row < boxes.length; row++) {
+        boxes[row] =
+            points != null && !Double.isNaN(points.x()[row] + points.y()[row])
+                ? new Box(points.x()[row], points.y()[row], points.x()[row], points.y()[row])
+                : shapes.get(row) instanceof Geometry shape ? Box.of(shape) : null;
+      }
+    }
+    return boxes;
   }
 
   /** The cells of a DE-9IM matrix or pattern. */
