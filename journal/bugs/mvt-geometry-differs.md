@@ -15,5 +15,5 @@
 **Second fix.** Parts under a unit wide still differed: 211 of 1,500 small polygons, half of them valid. PostGIS snap-rounds every polygon, where Geoquilt did so only for those that were clipped or invalid, and its pixels have all four sides.
 `HotPixels` does the same before anything else. After a clip it first drops the vertices along straight edges. Now 35 of 1,000 differ. `testPartUnderAUnitWideHasTheSameVertices` failed without it. Each polygon now costs a search for crossings, which was not timed.
 
-**Left.** In the examples that were read, the rest have rings that cross or touch themselves once they are rounded, and the two libraries join the pieces differently. PostGIS 3.3 and 3.6 agree on them, so this is a difference of ours, and the manual states it.
+**Left.** In the examples that were read, the rest have rings that cross or touch themselves once they are rounded, and the two libraries join the pieces differently. PostGIS 3.3 and 3.6 agree on them, so the bug stays open, and `testRingThatCrossesItselfHasTheSameVertices` is expected to fail.
 A point beside an empty polygon is still kept.

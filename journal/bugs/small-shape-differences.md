@@ -18,6 +18,7 @@ A refusal would stop the ordinary clipping of shapes with heights.
 `ST_RemoveRepeatedPoints` shares its test with `ST_SnapToGrid`, whose rounding makes a -0 that must equal 0.
 
 **Settled for release 0.5,** by asking PostGIS 3.3.2 (GEOS 3.11) and 3.6.3 (GEOS 3.14) the same random questions. Each is now a stated limit in docs/functions.md.
+`ExtremeShapesTest.testOverlayGuessesAMissingHeightAsPostgisDoes` is still expected to fail, since both versions give 36.67 for that very ring.
 
 | | PostGIS | Geoquilt |
 |---|---|---|

@@ -114,20 +114,20 @@ public final class ExpressionCompiler {
   }
 
   private Evaluator computed(Expr.Call call) {
-        BitSet inputs = call.inputs();
-        if (!perEntry
-            || inputs.cardinality() != 1
-            || isQuick(call)
-            || UNREAD.contains(call.function())
-            || BuiltinFunctions.REGISTRY.isVolatile(call)) {
-          return call(call);
-        }
-        Evaluator ofEntry = new ExpressionCompiler(false).whole(call.renumber(_ -> 0));
-        Evaluator column = new ColumnValue(inputs.nextSetBit(0));
-        TimeBuckets buckets = TimeBuckets.of(call);
-        return buckets == null
-            ? new DictionaryEvaluator(column, ofEntry, call.type())
-            : buckets.evaluator(column, ofEntry, call.type());
+    BitSet inputs = call.inputs();
+    if (!perEntry
+        || inputs.cardinality() != 1
+        || isQuick(call)
+        || UNREAD.contains(call.function())
+        || BuiltinFunctions.REGISTRY.isVolatile(call)) {
+      return call(call);
+    }
+    Evaluator ofEntry = new ExpressionCompiler(false).whole(call.renumber(_ -> 0));
+    Evaluator column = new ColumnValue(inputs.nextSetBit(0));
+    TimeBuckets buckets = TimeBuckets.of(call);
+    return buckets == null
+        ? new DictionaryEvaluator(column, ofEntry, call.type())
+        : buckets.evaluator(column, ofEntry, call.type());
   }
 
   /** A plan's time settings are its own, whatever those of the thread which runs it. */
@@ -225,7 +225,8 @@ public final class ExpressionCompiler {
     return expr.type().storage() != Type.Storage.OBJECT
         && (!(expr instanceof Expr.Call call)
             || ((QUICK.contains(call.function()) || isRelabelling(call))
-                && call.arguments().stream().allMatch(each -> isQuick(each) || isKeptNumber(each))));
+                && call.arguments().stream()
+                    .allMatch(each -> isQuick(each) || isKeptNumber(each))));
   }
 
   private static boolean isKeptNumber(Expr expr) {

@@ -1,25 +1,26 @@
 package org.geoquilt.expression;
 
-import org.geoquilt.expression.eval.ColumnValue;
-import org.geoquilt.expression.eval.Evaluator;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.data.vector.Batch;
-import java.util.function.Function;
-import org.geoquilt.data.vector.DoubleVector;
-import org.geoquilt.data.vector.LongVector;
-import java.util.OptionalInt;
-import java.util.List;
-import org.geoquilt.data.vector.ComputedPoints;
-import java.util.Set;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.geoquilt.data.vector.PointColumn;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.geoquilt.data.vector.StoredShapes;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Function;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.KeptValues;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.data.vector.Vector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.StoredShapes;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.ColumnValue;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
+
 /**
  * Memoisation with the segments: a number, truth or centre that depends on one or two stored shapes
  * and on nothing else is computed once, and then looked up by their rows. No filter, distance or
@@ -70,11 +71,11 @@ final class KeptFunction extends Evaluator {
     boolean isNumber =
         call.type().storage() != Type.Storage.OBJECT && !UNREAD.contains(call.function());
     return (isCentre || isNumber)
-            && !call.function().equals("cast")
-            && call.arguments().stream().anyMatch(argument -> argument.type().isSpatial())
-            && isOfShapesAlone(call)
-            && List.of(1, 2).contains(call.inputs().cardinality())
-            && !BuiltinFunctions.REGISTRY.isVolatile(call);
+        && !call.function().equals("cast")
+        && call.arguments().stream().anyMatch(argument -> argument.type().isSpatial())
+        && isOfShapesAlone(call)
+        && List.of(1, 2).contains(call.inputs().cardinality())
+        && !BuiltinFunctions.REGISTRY.isVolatile(call);
   }
 
   private static boolean isOfShapesAlone(Expr expr) {

@@ -1,19 +1,19 @@
 package org.geoquilt.geometry;
 
-import java.util.List;
-import org.locationtech.jts.geom.Dimension;
-import java.util.ArrayList;
-import org.locationtech.jts.algorithm.PointLocation;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
+import org.locationtech.jts.algorithm.CGAlgorithmsDD;
+import org.locationtech.jts.algorithm.Orientation;
+import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Polygon;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.locationtech.jts.algorithm.Orientation;
-import org.locationtech.jts.algorithm.CGAlgorithmsDD;
 
 /**
  * An intersection or a difference from {@link Crossings}, after Weiler and Atherton: each outline
@@ -182,7 +182,8 @@ public final class CrossingOverlay {
       for (int inner = 0; inner < polygons.size(); inner++) {
         if (inner != outer
             && shell.getEnvelopeInternal().covers(polygons.get(inner).getEnvelopeInternal())
-            && PointLocation.isInRing(polygons.get(inner).getCoordinate(), shell.getCoordinates())) {
+            && PointLocation.isInRing(
+                polygons.get(inner).getCoordinate(), shell.getCoordinates())) {
           return true;
         }
       }

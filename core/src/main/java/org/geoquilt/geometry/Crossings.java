@@ -1,12 +1,13 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.geom.Location;
-import org.locationtech.jts.geom.Dimension;
-import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.locationtech.jts.geom.IntersectionMatrix;
 import java.util.HashMap;
+import java.util.Map;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Location;
+
 /**
  * The crossings of two outlines in general position: each vertex of one keeps clear of the other's
  * edges. A chain then changes sides at each crossing and nowhere else, which settles the DE-9IM
@@ -118,7 +119,8 @@ public final class Crossings {
         outside |= !isHeld;
       }
       for (int at : own.isArea() ? new int[0] : new int[] {start, 2 * end - 2}) {
-        ends.merge(new Coordinate(xy[at], xy[at + 1]), other.holds(xy[at], xy[at + 1]), (_, _) -> null);
+        ends.merge(
+            new Coordinate(xy[at], xy[at + 1]), other.holds(xy[at], xy[at + 1]), (_, _) -> null);
       }
       start = 2 * end;
     }

@@ -1,7 +1,8 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.geom.CoordinateSequence;
 import net.sf.geographiclib.Geodesic;
+import org.locationtech.jts.geom.CoordinateSequence;
+
 /**
  * The area of a small ring of short geodesics, by a series in place of an inverse problem for each
  * edge. With A the area between a latitude and that of the first vertex, for each radian of
@@ -18,7 +19,9 @@ final class LocalArea {
 
   private LocalArea() {}
 
-  /** Returns square metres, positive for a ring that runs anticlockwise, or NaN if it is too large. */
+  /**
+   * Returns square metres, positive for a ring that runs anticlockwise, or NaN if it is too large.
+   */
   static double of(CoordinateSequence ring, Geodesic earth) {
     if (ring.size() == 0 || !(Math.abs(ring.getY(0)) < HIGHEST_LATITUDE)) {
       return Double.NaN;

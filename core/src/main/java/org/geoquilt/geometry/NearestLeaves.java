@@ -34,7 +34,8 @@ final class NearestLeaves {
     }
     boolean opensOne =
         otherLevel == 0
-            || (level > 0 && size(one.level(level), node) > size(other.level(otherLevel), otherNode));
+            || (level > 0
+                && size(one.level(level), node) > size(other.level(otherLevel), otherNode));
     float[] children = opensOne ? one.level(level - 1) : other.level(otherLevel - 1);
     float[] closed = opensOne ? other.level(otherLevel) : one.level(level);
     int first = PackedRTree.FANOUT * (opensOne ? node : otherNode);

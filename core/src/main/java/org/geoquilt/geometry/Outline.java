@@ -1,18 +1,19 @@
 package org.geoquilt.geometry;
 
+import java.util.Arrays;
 import java.util.Map;
-import org.locationtech.jts.geom.Lineal;
-import org.locationtech.jts.geom.Polygonal;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.Arrays;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.locationtech.jts.geom.Coordinate;
-import java.util.TreeMap;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.Lineal;
 import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Polygonal;
+
 /**
  * The lines or rings of a shape without repeated vertices, from which {@link Crossings} are found.
  * An outline of a giant area has only its edges in a window, and speaks for it there. For one

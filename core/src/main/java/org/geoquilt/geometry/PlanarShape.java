@@ -1,8 +1,8 @@
 package org.geoquilt.geometry;
 
-import java.util.List;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 /** An {@link IndexedShape} on the plane: a packed R-tree of edges, searched by branch and bound. */

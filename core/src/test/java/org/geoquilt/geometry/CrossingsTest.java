@@ -1,21 +1,21 @@
 package org.geoquilt.geometry;
 
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import com.google.common.collect.Multiset;
-import org.locationtech.jts.geom.Geometry;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.locationtech.jts.geom.util.AffineTransformation;
-import org.geoquilt.data.type.Type;
-import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.geom.Polygonal;
-import com.google.common.collect.HashMultiset;
-import org.geoquilt.data.format.TextFormat;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.type.Type;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.geom.util.AffineTransformation;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
@@ -57,7 +57,8 @@ class CrossingsTest {
             && !own.window().contains(Box.of(area))) {
           Crossings whole = crossings(own, PreparedShape.uncut(area));
           Crossings cut =
-              crossings(own, PreparedShape.of(Fragmenter.cut(EdgeChains.of(area), 4), Box.of(area)));
+              crossings(
+                  own, PreparedShape.of(Fragmenter.cut(EdgeChains.of(area), 4), Box.of(area)));
           assertThat(cut == null).isEqualTo(whole == null);
           if (cut != null) {
             check(cut, small, area, false);
@@ -118,7 +119,8 @@ class CrossingsTest {
   private void check(Crossings crossings, Geometry first, Geometry second, boolean areWhole) {
     assertThat(crossings.matrix())
         .as("%s and %s", first, second)
-        .hasToString(Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second)).toString());
+        .hasToString(
+            Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second)).toString());
     for (int operation : new int[] {OverlayNG.INTERSECTION, OverlayNG.DIFFERENCE}) {
       Geometry found =
           operation == OverlayNG.INTERSECTION

@@ -1,14 +1,15 @@
 package org.geoquilt.geometry;
 
-import org.locationtech.jts.geom.Coordinate;
-import java.util.SplittableRandom;
-import org.locationtech.jts.geom.impl.CoordinateArraySequence;
-import net.sf.geographiclib.PolygonArea;
-import net.sf.geographiclib.Geodesic;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import java.util.SplittableRandom;
+import net.sf.geographiclib.Geodesic;
+import net.sf.geographiclib.PolygonArea;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.impl.CoordinateArraySequence;
 
 class LocalAreaTest {
   @ParameterizedTest
@@ -24,7 +25,8 @@ class LocalAreaTest {
       double step = (turn % 2 == 0 ? 2 : -2) * Math.PI / (ring.length - 1);
       for (int at = 0; at < ring.length - 1; at++) {
         double radius = size / 2 - random.nextDouble(Math.min(size / 4, 0.01));
-        ring[at] = new Coordinate(x + radius * Math.cos(at * step), y + radius * Math.sin(at * step));
+        ring[at] =
+            new Coordinate(x + radius * Math.cos(at * step), y + radius * Math.sin(at * step));
         expected.AddPoint(ring[at].y, ring[at].x);
       }
       ring[ring.length - 1] = ring[0];

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.join.probe.WindowRegion;
 import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
@@ -39,6 +38,7 @@ import org.geoquilt.join.probe.PointSearch;
 import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.join.probe.WindowRegion;
 import org.geoquilt.join.remote.RemotePointProber;
 import org.geoquilt.join.remote.RemoteProber;
 import org.geoquilt.join.remote.RemoteTasks;
@@ -288,7 +288,8 @@ final class ProbeDispatcher {
             ofSome(shapes, rest.toIntArray(), some -> search(some, null)),
             ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
     Iterator<Matches> found =
-        refined(held, edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find());
+        refined(
+            held, edge.atReferencePoint() ? search.findOwnedBy(context.ranges()) : search.find());
     return Iterators.concat(
         interior.length == shapes.size() ? expand(found) : renumber(expand(found), interior),
         others);
@@ -308,7 +309,8 @@ final class ProbeDispatcher {
     KeyRanges region = side.get().held().intersection(shapes.table.view.held());
     Iterator<CandidatePairs> others =
         searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
-    return Iterators.concat(expand(refined(shapes, lookup.findOrdinaryOwnedBy(context.ranges()))), others);
+    return Iterators.concat(
+        expand(refined(shapes, lookup.findOrdinaryOwnedBy(context.ranges()))), others);
   }
 
   private Iterator<Matches> refined(StoredColumn shapes, Iterator<Matches> intersecting) {

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.scan.StoredColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.ColumnCoder;
+import org.geoquilt.scan.StoredColumn;
 
 /**
  * Collects the output of one round of a subjoin in memory. Texts are dictionary-encoded, so a
@@ -51,7 +51,6 @@ final class SubjoinOutput {
       }
     }
     batches.add(new Batch(rows.size(), columns));
-    
   }
 
   /** Shapes stay unread for as long as they are all of one segment. */

@@ -1,15 +1,8 @@
 package org.geoquilt.scan;
 
-import java.util.BitSet;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.geometry.EdgeChains;
-import org.geoquilt.data.vector.MeasurableShapes;
-import org.locationtech.jts.geom.Geometry;
-import java.util.List;
-import org.geoquilt.operator.memory.DerivedDataCache;
-import org.geoquilt.data.vector.StoredShapes;
-import org.geoquilt.data.vector.KeptValues;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -17,23 +10,29 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.KeptValues;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.MeasurableShapes;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.StoredShapes;
 import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
+import org.locationtech.jts.geom.Geometry;
 
 /**
  * Late materialisation: some rows of one column of a segment, read only when they are asked for. A
@@ -92,7 +91,9 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
     return vector instanceof StoredColumn stored && stored.isTiled() ? stored : null;
   }
 
-  /** Returns the rows of all the vectors, unread; null unless they are one segment's tiled column. */
+  /**
+   * Returns the rows of all the vectors, unread; null unless they are one segment's tiled column.
+   */
   public static StoredColumn concat(List<Vector> parts) {
     StoredColumn first = tiledBehind(parts.getFirst());
     IntArrayList rows = new IntArrayList();

@@ -1,15 +1,16 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.runtime.Checkpoint;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.geoquilt.geometry.Metric;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.IndexedShape;
-import org.geoquilt.geometry.Box;
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Set;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
+import org.geoquilt.runtime.Checkpoint;
+
 /**
  * Distances from stored lines and polygons, by the indexes that are kept with their segments. The
  * function itself would index each shape anew in every query.

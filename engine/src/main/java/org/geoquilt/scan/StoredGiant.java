@@ -1,7 +1,5 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.geometry.Outline;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Geometries;
@@ -10,14 +8,16 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.geometry.Outline;
+import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.WindowClip;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.storage.Segment;
 import org.locationtech.jts.geom.Geometry;
 
 /**
- * A stored giant as one task's overlays and predicates see it. It is clipped from the fragments that are held here
- * or next door, so the whole seldom travels.
+ * A stored giant as one task's overlays and predicates see it. It is clipped from the fragments
+ * that are held here or next door, so the whole seldom travels.
  */
 final class StoredGiant implements GiantShape {
   private static final Expr SHAPE = new Expr.Input(0, Type.GEOMETRY);

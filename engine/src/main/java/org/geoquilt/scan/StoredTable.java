@@ -112,7 +112,10 @@ public final class StoredTable {
         : derived(segment).shape(row, box);
   }
 
-  /** Of the whole shape, which for a giant may have to be fetched. Null for a collection on the plane. */
+  /**
+   * Of the whole shape, which for a giant may have to be fetched. Null for a collection on the
+   * plane.
+   */
   public IndexedShape indexed(Segment segment, int row, Metric metric) {
     if (segment.form(row) != SpatialForm.GIANT) {
       return derived(segment).indexed(row, metric);
@@ -125,8 +128,7 @@ public final class StoredTable {
     return context
         .memory()
         .cache()
-        .value(
-            segment, new WholeIndex(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
+        .value(segment, new WholeIndex(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
   }
 
   private record WholeIndex(int row, boolean onGlobe) {}

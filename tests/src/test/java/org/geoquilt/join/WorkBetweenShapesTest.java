@@ -1,11 +1,12 @@
 package org.geoquilt.join;
 
-import java.sql.SQLException;
-import org.geoquilt.node.TestCluster;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.geoquilt.session.SqlClient;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
+import org.junit.jupiter.api.Test;
 
 /** Stored shapes, whose values are kept with their segments, answer as computed ones do. */
 class WorkBetweenShapesTest {

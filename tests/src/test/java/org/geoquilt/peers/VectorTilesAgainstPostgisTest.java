@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.node.TestCluster;
@@ -115,5 +116,12 @@ class VectorTilesAgainstPostgisTest {
   void testPartUnderAUnitWideHasTheSameVertices() {
     testAnswerIsTheSame(
         "ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((7.8 5.7,11.7 0.8,7.2 8.7,2.9 11.1,7.8 5.7))', ST_MakeEnvelope(0, 0, 10, 10), 10, 0)))");
+  }
+
+  @Test
+  @KnownBug(name = "mvt-geometry-differs", failsWith = "expected")
+  void testRingThatCrossesItselfHasTheSameVertices() {
+    testAnswerIsTheSame(
+        "ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((2.4 3.7,2.6 5.2,8.2 4.2,4.8 5.3,0.2 3.1,2.4 3.7))', ST_MakeEnvelope(0, 0, 10, 10), 10, 0)))");
   }
 }

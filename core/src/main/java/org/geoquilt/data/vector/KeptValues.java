@@ -1,6 +1,7 @@
 package org.geoquilt.data.vector;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+
 /**
  * A memo table: the bits of one function's values, by row or pair of rows. It never forgets a
  * value, and takes no more once it is full. Thread-safe.
@@ -20,7 +21,8 @@ public final class KeptValues {
   public synchronized long[] get(long[] keys) {
     long[] found = new long[keys.length];
     for (int i = 0; i < keys.length; i++) {
-      found[i] = i > 0 && keys[i] == keys[i - 1] ? found[i - 1] : values.getOrDefault(keys[i], UNKNOWN);
+      found[i] =
+          i > 0 && keys[i] == keys[i - 1] ? found[i - 1] : values.getOrDefault(keys[i], UNKNOWN);
     }
     return found;
   }

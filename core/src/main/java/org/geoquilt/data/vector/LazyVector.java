@@ -1,7 +1,7 @@
 package org.geoquilt.data.vector;
 
-import org.geoquilt.geometry.Box;
 import java.util.OptionalInt;
+import org.geoquilt.geometry.Box;
 
 /**
  * Late materialisation: stored values that are not read until somebody looks at them. Taking rows

@@ -1,6 +1,7 @@
 package org.geoquilt.data.vector;
 
 import java.util.OptionalInt;
+
 /** Unread lines or polygons of an immutable segment, with which computed values can be kept. */
 public interface StoredShapes {
   /** Returns each shape's row in the segment, or -1 for NULL. */

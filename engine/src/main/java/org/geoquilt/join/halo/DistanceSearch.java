@@ -1,10 +1,10 @@
 package org.geoquilt.join.halo;
 
-import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntConsumer;

@@ -1,17 +1,17 @@
 package org.geoquilt.join.halo;
 
-import java.util.Iterator;
-import org.geoquilt.expression.eval.AdaptiveBatchSize;
-import org.geoquilt.error.SqlException;
-import java.util.function.Supplier;
-import org.geoquilt.expression.ir.Expr;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;

@@ -29,7 +29,9 @@ public final class JoinIndexBlock {
   private final int listCount;
   private final boolean isEmpty;
 
-  /** True only if the probes are points, and each lies in the interior of every shape on its list. */
+  /**
+   * True only if the probes are points, and each lies in the interior of every shape on its list.
+   */
   private boolean isAllInterior;
 
   /** Null until {@link IndexSummaries} has made and counted it. */
@@ -93,7 +95,8 @@ public final class JoinIndexBlock {
     ints.get(starts).get(shapes);
     in.position(Integer.BYTES * ints.position()).get(narrow).asCharBuffer().get(wide);
     return new JoinIndexBlock(
-        narrow.length == 0 ? null : narrow, wide.length == 0 ? null : wide, starts, shapes).allInterior(encoded[encoded.length - 1] == 1);
+            narrow.length == 0 ? null : narrow, wide.length == 0 ? null : wide, starts, shapes)
+        .allInterior(encoded[encoded.length - 1] == 1);
   }
 
   private static byte[] narrow(char[] lists) {

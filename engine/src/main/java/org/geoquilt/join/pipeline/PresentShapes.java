@@ -55,7 +55,8 @@ final class PresentShapes {
                               || runs.inside().get(row / Segment.RUN_ROWS)
                               || read.stream()
                                   .noneMatch(
-                                      share -> share.gave(split.segment, row, geometries.reach(row)))
+                                      share ->
+                                          share.gave(split.segment, row, geometries.reach(row)))
                           : mine.contains(split.segment.homeKey(row)))
               .toArray();
       for (int from = 0; from < rows.length; from += Batch.TARGET_ROWS) {

@@ -1,12 +1,12 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.join.probe.WindowRegion;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.probe.WindowRegion;
 import org.geoquilt.join.probe.WindowRegion.Overlap;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.BlockRows;

@@ -17,7 +17,6 @@ import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
-import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.PairList;
 
 /**
@@ -50,10 +49,7 @@ final class CandidateFilter {
     PreparedShape probeShape = rowShape == null ? null : probeIndex.shape(probe);
     PairList list = candidates;
     if (probeShape != null && refinement.needsIntersection()) {
-      list =
-          !probeShape.meets(rowShape)
-              ? null
-              : refinement.isIntersects() ? trueHits : candidates;
+      list = !probeShape.meets(rowShape) ? null : refinement.isIntersects() ? trueHits : candidates;
     } else if (probeShape != null) {
       GeometryIndex geometries = side.geometries();
       double distance = probeIndex.distance(probe) + geometries.distance(row);

@@ -1,6 +1,5 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.scan.StoredColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.StoredColumn;
 
 /**
  * The refinement step of filter and refine. Whether two shapes intersect is found on their edges,

@@ -70,7 +70,9 @@ public final class ShapeSearch {
     lookedUp.set(probe);
   }
 
-  /** Adds stored pairs that intersect. The matches among them that are this search's will be found. */
+  /**
+   * Adds stored pairs that intersect. The matches among them that are this search's will be found.
+   */
   public void addKnown(Matches matches) {
     Matches own =
         matches.keep(pair -> owns(matches.side(), matches.probes()[pair], matches.rows()[pair]));

@@ -1,14 +1,14 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.plan.JoinSide;
-import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.plan.JoinEdge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.PackedRTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;

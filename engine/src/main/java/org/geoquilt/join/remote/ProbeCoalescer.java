@@ -1,6 +1,5 @@
 package org.geoquilt.join.remote;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,20 +1,5 @@
 package org.geoquilt.expression.function.spatial;
 
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.ObjectVector;
-import org.geoquilt.data.vector.DictionaryVector;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.data.vector.LazyVector;
-import org.geoquilt.data.vector.PointColumn;
-import org.locationtech.jts.geom.Puntal;
-import org.geoquilt.geometry.Crossings;
-import java.util.function.BiFunction;
-import org.geoquilt.geometry.GiantShape;
-import org.geoquilt.expression.function.BoxedCall;
-import org.geoquilt.expression.function.spatial.algorithm.ShapePairs;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.expression.eval.DeferredGiants;
-import org.geoquilt.expression.eval.Evaluator;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BYTEA;
@@ -28,19 +13,34 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.eval.DeferredGiants;
+import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.Arguments;
+import org.geoquilt.expression.function.BoxedCall;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
+import org.geoquilt.expression.function.spatial.algorithm.ShapePairs;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Crossings;
 import org.geoquilt.geometry.GeocentricBox;
+import org.geoquilt.geometry.GiantShape;
 import org.geoquilt.geometry.Grid;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -73,7 +73,8 @@ public final class SpatialPredicates {
     registry
         .define("st_orderingequals", GEOMETRY, GEOMETRY)
         .returns(BOOLEAN, row -> ValueOrder.equal(GEOMETRY, row.get(0), row.get(1)));
-    ofMatrix(registry.define("st_relate", GEOMETRY, GEOMETRY), TEXT, (matrix, _) -> matrix.toString());
+    ofMatrix(
+        registry.define("st_relate", GEOMETRY, GEOMETRY), TEXT, (matrix, _) -> matrix.toString());
     ofMatrix(
         registry.define("st_relate", GEOMETRY, GEOMETRY, TEXT),
         BOOLEAN,

@@ -1,11 +1,11 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import org.geoquilt.geometry.Outline;
-import org.geoquilt.data.type.Geometries;
 import java.util.Optional;
 import org.geoquilt.data.type.Dimensions;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.geometry.Outline;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.WindowClip;
 import org.locationtech.jts.geom.Geometry;
@@ -42,7 +42,9 @@ public final class IndexedGiant implements GiantShape {
 
   @Override
   public Outline outlineIn(Box window) {
-    return whole instanceof Polygonal ? Outline.of(edges(), window, Geometries.factory(whole.getSRID())) : null;
+    return whole instanceof Polygonal
+        ? Outline.of(edges(), window, Geometries.factory(whole.getSRID()))
+        : null;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import org.locationtech.jts.geom.Envelope;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -24,6 +23,7 @@ import org.geoquilt.geometry.PreparedParts;
 import org.geoquilt.geometry.VastDistance;
 import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.Location;

@@ -1,14 +1,15 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.IdentityHashMap;
-import org.locationtech.jts.geom.Puntal;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Crossings;
 import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.GiantShape;
 import org.geoquilt.geometry.Outline;
-import org.locationtech.jts.geom.Geometry;
 import org.geoquilt.geometry.Presence;
-import org.geoquilt.geometry.Box;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Puntal;
+
 /**
  * Finds the {@link Crossings} of a function's two arguments, each of which is a {@link Geometry} or
  * a {@link GiantShape}. It keeps the outlines of the shapes that it saw last, since a join brings

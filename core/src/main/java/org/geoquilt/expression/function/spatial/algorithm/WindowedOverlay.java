@@ -1,27 +1,24 @@
 package org.geoquilt.expression.function.spatial.algorithm;
 
-import org.geoquilt.geometry.CrossingOverlay;
-import org.geoquilt.geometry.Crossings;
 import static org.geoquilt.expression.function.spatial.algorithm.ShapePairs.box;
 import static org.geoquilt.expression.function.spatial.algorithm.ShapePairs.whole;
 
-import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.EdgeChains;
+import org.geoquilt.geometry.CrossingOverlay;
+import org.geoquilt.geometry.Crossings;
 import org.geoquilt.geometry.GiantShape;
-import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.WindowClip;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 
 /**
  * Clip, then overlay: an intersection or a difference, whose result lies within one of its shapes.
- * Shapes in general position need only a {@link CrossingOverlay}. Otherwise, if the other is a giant area, its {@link WindowClip} takes its place, so the cost is that of the
- * edges nearby. Each argument is a {@link Geometry} or a {@link GiantShape}, with the same result.
- * For one thread.
+ * Shapes in general position need only a {@link CrossingOverlay}. Otherwise, if the other is a
+ * giant area, its {@link WindowClip} takes its place, so the cost is that of the edges nearby. Each
+ * argument is a {@link Geometry} or a {@link GiantShape}, with the same result. For one thread.
  */
 public final class WindowedOverlay {
   /** Beyond this, a frame's arithmetic could overflow. */
