@@ -1,9 +1,9 @@
 package org.geoquilt.plan;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -13,8 +13,9 @@ import org.geoquilt.expression.ir.Expr;
 
 /**
  * The rows of an aggregation, seen as a scan of points with joins that treat two points alike if
- * they lie in the same shapes. Conditions that read the points are lifted above the joins. This is
- * a view of a plan, and not a step in one.
+ * they lie in the same shapes, and agree in the columns that the edges read. Conditions of inner
+ * joins that read the points are lifted above the joins where that is safe. This is a view of a
+ * plan, and not a step in one.
  *
  * <p>The joined rows have the scan's columns, then one integer for the caller's own use, and then
  * the columns that the edges add.
@@ -55,10 +56,14 @@ public record StarJoin(
     }
     return below instanceof Scan scan
             && edges.getFirst().probe().geometry() instanceof Expr.Input(int geometry, _)
-            && edges.stream().allMatch(edge -> treatsPointsAlike(edge, geometry, scan))
+            && edges.stream().allMatch(edge -> treatsPointsAlike(edge, geometry))
             && Determinism.canMove(condition)
         ? Optional.of(lifting(scan, geometry, edges, condition, ProjectionChain.of(rows).columns()))
             .filter(star -> star.columns.stream().noneMatch(StarJoin::mayBeLarge))
+            .filter(
+                star ->
+                    star.columnsOfEdges().stream()
+                        .noneMatch(column -> scan.types().get(column).isSpatial()))
         : Optional.empty();
   }
 
@@ -83,15 +88,34 @@ public record StarJoin(
         : join.input() instanceof Scan;
   }
 
-  private static boolean treatsPointsAlike(JoinEdge edge, int geometry, Scan scan) {
-    Expr distance = Objects.requireNonNullElse(edge.probe().distance(), Expr.TRUE);
+  private static boolean treatsPointsAlike(JoinEdge edge, int geometry) {
     return !edge.atReferencePoint()
         && Determinism.isRepeatable(edge)
-        && !reads(distance, scan)
-        && (edge.kind() == JoinKind.INNER || staysInEdge(edge.residual(), scan))
-        && (edge.probesWith(geometry)
-            ? edge.findsIndexedMatchesAtPoints() || mayBeWindow(edge)
-            : !reads(edge.probe().geometry(), scan));
+        && (!edge.probesWith(geometry) || edge.findsIndexedMatchesAtPoints() || mayBeWindow(edge));
+  }
+
+  /** Returns the scan's columns that an edge reads, unless it only probes with the points. */
+  private static BitSet readBy(JoinEdge edge, int geometry, Scan scan) {
+    BitSet read = edge.residual().inputs();
+    read.or(edge.probesWith(geometry) ? new BitSet() : edge.probe().geometry().inputs());
+    read.or(edge.probe().distance() == null ? new BitSet() : edge.probe().distance().inputs());
+    return read.get(0, scan.types().size());
+  }
+
+  /**
+   * Returns the scan's columns in which two points must agree for the edges to treat them alike.
+   */
+  public List<Integer> columnsOfEdges() {
+    BitSet read = new BitSet();
+    edges.forEach(edge -> read.or(readBy(edge, geometry, scan)));
+    return read.stream().boxed().toList();
+  }
+
+  /** Whether an edge needs just the rows that the conditions before it have left. */
+  private static boolean needsEarlierConditions(JoinEdge edge) {
+    return (edge.kind() != JoinKind.INNER && Expressions.mayFail(edge.residual()))
+        || (edge.probe().distance() != null && Expressions.mayFail(edge.probe().distance()))
+        || Expressions.mayFail(edge.probe().geometry());
   }
 
   private static boolean mayBeWindow(JoinEdge edge) {
@@ -120,10 +144,15 @@ public record StarJoin(
     IntUnaryOperator moved = column -> column < scan.types().size() ? column : column + 1;
     List<JoinEdge> bare = new ArrayList<>();
     List<Expr> lifted = new ArrayList<>();
+    int firstLifted = edges.size();
+    while (firstLifted > 0 && !needsEarlierConditions(edges.get(firstLifted - 1))) {
+      firstLifted--;
+    }
     for (JoinEdge edge : edges) {
+      boolean lifts = edge.kind() == JoinKind.INNER && bare.size() >= firstLifted - 1;
       Map<Boolean, List<Expr>> terms =
           edge.residual().conjuncts().stream()
-              .collect(Collectors.partitioningBy(term -> staysInEdge(term, scan)));
+              .collect(Collectors.partitioningBy(term -> !lifts || staysInEdge(term, scan)));
       bare.add(edge.withResidual(Expr.and(terms.get(true))).renumber(moved));
       lifted.add(Expr.and(terms.get(false)).renumber(moved));
     }

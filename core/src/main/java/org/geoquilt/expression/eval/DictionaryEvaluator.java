@@ -46,6 +46,9 @@ public final class DictionaryEvaluator extends Evaluator {
    */
   private Vector results;
 
+  /** The same results, if they are doubles, for as long as none is NULL. */
+  private Vector doublesWithoutNulls;
+
   private byte[] states;
   private boolean hasNullResult;
 
@@ -69,8 +72,7 @@ public final class DictionaryEvaluator extends Evaluator {
     }
     return switch (results) {
       case LongVector longs when !hasNullResult -> new LongVector(longs.values()).take(places);
-      case DoubleVector doubles when !hasNullResult ->
-          new DoubleVector(doubles.values()).take(places);
+      case DoubleVector _ when !hasNullResult -> new DictionaryVector(doublesWithoutNulls, places);
       case ObjectVector _ -> new DictionaryVector(results, places);
       default -> results.take(places);
     };
@@ -135,6 +137,8 @@ public final class DictionaryEvaluator extends Evaluator {
       results = worthIt ? Vector.of(type, new Object[size + 1]) : null;
       states = worthIt ? new byte[size + 1] : null;
       hasNullResult = false;
+      doublesWithoutNulls =
+          results instanceof DoubleVector(double[] numbers, _) ? new DoubleVector(numbers) : null;
     }
     if (results != null) {
       evaluateUnseen(values.ids());

@@ -24,7 +24,14 @@ final class RangeDictionary {
   /** The same values: as they are, if they lie too far apart or there have been too few. */
   Vector present(LongVector numbers) {
     rowsSeen += numbers.size();
-    if (rowsSeen < GRAIN || !cover(numbers)) {
+    if (rowsSeen < GRAIN) {
+      return numbers;
+    }
+    int[] covered =
+        entries == null || numbers.nulls() != null ? null : idsIfCovered(numbers.values());
+    if (covered != null) {
+      return new DictionaryVector(entries, covered);
+    } else if (!cover(numbers)) {
       return numbers;
     }
     long[] values = numbers.values();
@@ -38,16 +45,35 @@ final class RangeDictionary {
     return new DictionaryVector(entries, ids);
   }
 
+  /** The usual case, in one pass with no branch. Returns null if some value has no entry. */
+  private int[] idsIfCovered(long[] values) {
+    int[] ids = new int[values.length];
+    long least = first;
+    long span = last - first;
+    long signs = 0;
+    for (int row = 0; row < ids.length; row++) {
+      long id = values[row] - least;
+      signs |= id | (span - id);
+      ids[row] = (int) id;
+    }
+    return signs < 0 ? null : ids;
+  }
+
   private boolean cover(LongVector numbers) {
     long least = first;
     long greatest = last;
-    for (int row = 0; row < numbers.size(); row++) {
-      if (!numbers.isNull(row)) {
-        least = Math.min(least, numbers.values()[row]);
-        greatest = Math.max(greatest, numbers.values()[row]);
+    long[] values = numbers.values();
+    boolean[] nulls = numbers.nulls();
+    // Numbers that lie far apart mostly show it in their first rows.
+    for (int row = 0; row < values.length && (least > greatest || isNarrow(least, greatest)); ) {
+      for (int end = Math.min(values.length, row + GRAIN / 4); row < end; row++) {
+        if (nulls == null || !nulls[row]) {
+          least = Math.min(least, values[row]);
+          greatest = Math.max(greatest, values[row]);
+        }
       }
     }
-    if (least > greatest || Long.compareUnsigned(greatest - least, MOST_ENTRIES) >= 0) {
+    if (least > greatest || !isNarrow(least, greatest)) {
       return false;
     }
     if (least < first || greatest > last) {
@@ -56,5 +82,9 @@ final class RangeDictionary {
       entries = new LongVector(LongStream.rangeClosed(first, last).toArray());
     }
     return true;
+  }
+
+  private static boolean isNarrow(long least, long greatest) {
+    return Long.compareUnsigned(greatest - least, MOST_ENTRIES) < 0;
   }
 }

@@ -6,12 +6,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.key.ColumnCoder;
 
 /**
  * One side of a factorised join: points, or the tuples of shapes that the joins found. Each row is
@@ -61,9 +64,16 @@ record Factor(Vector[] values, int[] slots, long[] weights, Map<Integer, Batch> 
         }
         yield withNulls(bits, nulls);
       }
+      case DictionaryVector(DoubleVector _, _) -> digitsOf(vector.flat());
       case DictionaryVector(_, int[] ids) -> List.of(Arrays.stream(ids).asLongStream().toArray());
+      case ObjectVector(Object[] objects) when areTexts(objects) ->
+          digitsOf(new DictionaryVector(vector, new ColumnCoder(Type.TEXT).encode(vector)));
       default -> null;
     };
+  }
+
+  private static boolean areTexts(Object[] objects) {
+    return Arrays.stream(objects).allMatch(value -> value == null || value instanceof String);
   }
 
   private static List<long[]> withNulls(long[] digits, boolean[] nulls) {

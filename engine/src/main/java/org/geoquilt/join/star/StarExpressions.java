@@ -6,6 +6,7 @@ import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
@@ -157,11 +158,12 @@ final class StarExpressions {
   }
 
   /** Reads all but shapes now, so that no pair reads them again. A stored dictionary is kept. */
-  private static Vector read(Vector values, Type type) {
+  static Vector read(Vector values, Type type) {
     if (type.isSpatial() || type == Type.NUMERIC) {
       return values;
     } else if (type.storage() != Type.Storage.OBJECT) {
-      return values.flat();
+      // Computed doubles are grouped faster by their entries than by their bits.
+      return values instanceof DictionaryVector(DoubleVector _, _) ? values : values.flat();
     }
     return switch (values) {
       case LazyVector stored -> stored.loaded();

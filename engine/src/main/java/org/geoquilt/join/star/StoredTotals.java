@@ -42,6 +42,7 @@ final class StoredTotals {
     this.star = star;
     this.segment = segment;
     BitSet read = PlanBuilder.inputs(star.conditions());
+    star.columnsOfEdges().forEach(read::set);
     grouping.keys().forEach(key -> read.or(star.columns().get(key).inputs()));
     for (int position = 0; position < grouping.calls().size(); position++) {
       AggregateCall call = grouping.calls().get(position);

@@ -33,6 +33,9 @@ final class ValueCounts implements Accumulator {
   /** The pairs of each group; null when more have come since. */
   private RowsByCode byGroup;
 
+  /** The values and counts of the pairs, in that order. */
+  private Batch table;
+
   ValueCounts(AggregateCall call, List<Type> types, Runnable checkpoint) {
     this.call = call;
     this.type = types.getFirst();
@@ -114,18 +117,19 @@ final class ValueCounts implements Accumulator {
   private Batch tableOf(int group) {
     if (byGroup == null) {
       byGroup = RowsByCode.of(pairs.groups(RowNumbers.range(0, pairs.size())), fractions.length);
+      int[] all = byGroup.rows();
+      table = new Batch(all.length, List.of(pairs.values(all), new LongVector(counts).take(all)));
     }
-    int[] own = byGroup.rowsOf(group);
-    return new Batch(own.length, List.of(pairs.values(own), new LongVector(counts).take(own)));
+    return table.slice(byGroup.starts()[group], byGroup.starts()[group + 1]);
   }
 
   @Override
   public List<Vector> states(int from, int to) {
     Object[][] packed = new Object[2][to - from];
     for (int group = from; group < to; group++) {
-      Batch table = tableOf(group);
-      packed[0][group - from] = PackedValues.pack(type, table.column(0));
-      packed[1][group - from] = PackedValues.pack(Type.BIGINT, table.column(1));
+      Batch own = tableOf(group);
+      packed[0][group - from] = PackedValues.pack(type, own.column(0));
+      packed[1][group - from] = PackedValues.pack(Type.BIGINT, own.column(1));
     }
     return List.of(
         new ObjectVector(packed[0]),
@@ -143,10 +147,10 @@ final class ValueCounts implements Accumulator {
         from,
         to,
         group -> {
-          Batch table = tableOf(group);
-          return table.size() == 0
+          Batch own = tableOf(group);
+          return own.size() == 0
               ? null
-              : result(table.take(order.sort(table, checkpoint)), fractions[group]);
+              : result(own.take(order.sort(own, checkpoint)), fractions[group]);
         });
   }
 

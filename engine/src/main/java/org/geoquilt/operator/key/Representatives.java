@@ -33,6 +33,9 @@ public final class Representatives {
   /** Whether two equal values so far may have been spelled differently. */
   private boolean mayDiffer;
 
+  /** The codes from before that. A coder has their first spelling, so nothing is held of them. */
+  private int plainCodes;
+
   public Representatives(List<Type> types) {
     this.types = types;
     varying = IntStream.range(0, types.size()).filter(i -> Spelling.varies(types.get(i))).toArray();
@@ -44,19 +47,19 @@ public final class Representatives {
     if (varying.length == 0) {
       return;
     }
-    makeRoom(count);
     for (int i = 0; i < varying.length && !mayDiffer; i++) {
       mayDiffer = mayHaveOtherSpellings(rows.column(varying[i]));
     }
-    int firstWanted = mayDiffer ? 0 : known.nextClearBit(0);
-    if (firstWanted >= count) {
+    if (!mayDiffer) {
+      plainCodes = count;
       return;
     }
+    makeRoom(count);
     Vector[] columns = new Vector[varying.length];
     Arrays.setAll(columns, i -> rows.column(varying[i]).flat());
     for (int row = 0; row < codes.length; row++) {
-      if (codes[row] >= firstWanted
-          && (!known.get(codes[row]) || (mayDiffer && precedes(columns, row, codes[row])))) {
+      if (codes[row] >= plainCodes
+          && (!known.get(codes[row]) || precedes(columns, row, codes[row]))) {
         keep(columns, row, codes[row]);
       }
     }
@@ -108,9 +111,11 @@ public final class Representatives {
   /** The rows that stand for these codes, given rows that equal them. */
   public Batch of(int[] codes, Batch equal) {
     List<Vector> columns = new ArrayList<>(equal.columns());
-    for (int i = 0; i < varying.length; i++) {
+    for (int i = 0; i < varying.length && mayDiffer; i++) {
       Object[] held = values[i];
-      Object[] chosen = Arrays.stream(codes).mapToObj(code -> held[code]).toArray();
+      Vector plain = equal.column(varying[i]);
+      Object[] chosen = new Object[codes.length];
+      Arrays.setAll(chosen, row -> codes[row] < plainCodes ? plain.get(row) : held[codes[row]]);
       columns.set(varying[i], Vector.of(types.get(varying[i]), chosen));
     }
     return new Batch(codes.length, columns);
