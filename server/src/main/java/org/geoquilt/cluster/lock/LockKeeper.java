@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.lock;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class LockKeeper {
 
   /** All locking stands still while a new keeper waits for a gateway that is not lost. */
   private static final Duration DECLARATION_LIMIT = Duration.ofSeconds(2);
+
+  /** The call outlasts that wait, so that a paused keeper learns of its successor as it wakes. */
+  private static final Duration ANNOUNCEMENT_LIMIT = Duration.ofMinutes(1);
 
   private final LockKeeperTerm term;
   private final Catalog catalog;
@@ -52,15 +56,10 @@ final class LockKeeper {
   /** Collects the locks of this gateway and of all others that are not lost. */
   void rebuild(LockProtocol.Declare own) {
     Set<String> others = catalog.members().gatewaysBeside(term.gateway());
-    List<CompletableFuture<Optional<LockProtocol.Declare>>> calls =
-        others.stream()
-            .map(
-                other ->
-                    CompletableFuture.supplyAsync(
-                        () -> announce(other), Thread::startVirtualThread))
-            .toList();
+    Map<String, CompletableFuture<Optional<LockProtocol.Declare>>> calls = Maps.toMap(others, this::announce);
+    awaitUnlessLost(calls);
     List<LockProtocol.Declare> answers =
-        calls.stream().flatMap(call -> call.join().stream()).toList();
+        calls.values().stream().flatMap(call -> call.getNow(Optional.empty()).stream()).toList();
     declare(own);
     answers.forEach(this::declare);
     try (SnapshotPin latest = catalog.pin()) {
@@ -74,9 +73,21 @@ final class LockKeeper {
         others.size());
   }
 
-  private Optional<LockProtocol.Declare> announce(String gateway) {
-    return monitor.call(
-        gateway, LockProtocol.ANNOUNCE, term, DECLARATION_LIMIT, () -> isLost(gateway));
+  private CompletableFuture<Optional<LockProtocol.Declare>> announce(String gateway) {
+    return CompletableFuture.supplyAsync(
+        () -> monitor.call(gateway, LockProtocol.ANNOUNCE, term, ANNOUNCEMENT_LIMIT, () -> false),
+        Thread::startVirtualThread);
+  }
+
+  private void awaitUnlessLost(Map<String, ? extends CompletableFuture<?>> calls) {
+    CompletableFuture<Void> all = CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
+    for (long tick = 0; tick < DECLARATION_LIMIT.dividedBy(GatewayMonitor.TICK); tick++) {
+      all.copy().completeOnTimeout(null, GatewayMonitor.TICK.toMillis(), TimeUnit.MILLISECONDS).join();
+      // Each gateway is asked about, so that all their silences are counted at once.
+      if (calls.keySet().stream().filter(other -> !calls.get(other).isDone() && !isLost(other)).toList().isEmpty()) {
+        return;
+      }
+    }
   }
 
   private boolean isLost(String gateway) {
