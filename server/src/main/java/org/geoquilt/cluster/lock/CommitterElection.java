@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.lock;
 
+import org.geoquilt.rpc.RpcMethod;
+import org.geoquilt.runtime.Checkpoint;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -108,14 +110,13 @@ public final class CommitterElection {
     LockKeeperTerm term = current;
     if (!term.equals(LockKeeperTerm.NONE) && !isSilent(term)) {
       return Optional.of(term);
-    } else if (!term.equals(outOfReach)
-        && tryReplace(
-            term,
-            term.equals(LockKeeperTerm.NONE) ? Cause.VACANCY : Cause.VERDICT,
-            Thread::startVirtualThread)) {
-      return Optional.of(current);
     }
-    return Optional.empty();
+    Cause cause = term.equals(LockKeeperTerm.NONE) ? Cause.VACANCY : Cause.VERDICT;
+    // A cancelled statement must not be taken for a failure of the catalog.
+    boolean isFound =
+        !term.equals(outOfReach)
+            && Checkpoint.during(() -> {}, () -> tryReplace(term, cause, Thread::startVirtualThread));
+    return Optional.of(current).filter(found -> isFound && !found.equals(LockKeeperTerm.NONE));
   }
 
   public boolean isOwn(LockKeeperTerm term) {
@@ -123,10 +124,20 @@ public final class CommitterElection {
   }
 
   /**
+   * Calls the other gateway of this term. Returns nothing if the call breaks, or if that gateway is
+   * failing and has lost its role meanwhile.
+   */
+  public <Q, A> Optional<A> callCommitter(LockKeeperTerm term, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
+    Optional<A> answer = monitor.call(term.gateway(), method, request, limit, () -> isWorthLeaving(term));
+    answer.ifPresent(_ -> awaitsSuccessor = false);
+    return answer;
+  }
+
+  /**
    * Returns whether a caller should stop waiting for the other gateway of this term. If that one is
    * failing and still has the role, this begins to take it away. It never waits.
    */
-  public boolean isWorthLeaving(LockKeeperTerm term) {
+  private boolean isWorthLeaving(LockKeeperTerm term) {
     if (monitor.verdictOn(term.gateway()) == Verdict.WELL) {
       return false;
     } else if (!isCurrent(term) || (isOutOfReach() && isSilent(term))) {
@@ -186,11 +197,7 @@ public final class CommitterElection {
     if (term.equals(LockKeeperTerm.NONE) || term.gateway().equals(self)) {
       return Optional.of(answer(call));
     }
-    Optional<LockProtocol.Reply> reply =
-        monitor.call(
-            term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT, () -> isWorthLeaving(term));
-    reply.ifPresent(_ -> awaitsSuccessor = false);
-    return reply;
+    return callCommitter(term, LockProtocol.CALL, call, ANSWER_LIMIT);
   }
 
   private LockProtocol.Reply answer(LockProtocol.Call call) {
@@ -219,7 +226,7 @@ public final class CommitterElection {
             && awaitsSuccessor
             && isAlive(stored)
             && System.nanoTime() - restrainedUntil < 0) {
-          outOfReach = failed;
+          giveUp(failed, cause);
           return false;
         } else {
           LockKeeperTerm next = new LockKeeperTerm(catalog.newId(), self);
@@ -230,12 +237,19 @@ public final class CommitterElection {
         }
       } catch (SqlException failure) {
         LOG.debug("{} cannot find a committer", self, failure);
-        outOfReach = failed;
+        giveUp(failed, cause);
         return false;
       }
     }
     elected.ifPresent(keeper -> opener.execute(() -> open(keeper)));
     return true;
+  }
+
+  /** One that is only unfit to commit still keeps the locks. */
+  private void giveUp(LockKeeperTerm failed, Cause cause) {
+    if (cause != Cause.VERDICT || isSilent(failed)) {
+      outOfReach = failed;
+    }
   }
 
   private boolean isAlive(LockKeeperTerm term) {

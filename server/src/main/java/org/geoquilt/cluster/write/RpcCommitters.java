@@ -81,10 +81,7 @@ final class RpcCommitters implements Committers {
   }
 
   private CommitVerdict call(LockKeeperTerm term, SmallLoad load) {
-    Optional<Answer> answer =
-        election
-            .monitor()
-            .call(term.gateway(), COMMIT, load, ANSWER_LIMIT, () -> election.isWorthLeaving(term));
+    Optional<Answer> answer = election.callCommitter(term, COMMIT, load, ANSWER_LIMIT);
     if (answer.isEmpty()) {
       lastFailed = term;
     }
