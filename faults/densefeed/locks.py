@@ -23,9 +23,9 @@ def record_keepers(cluster: Any, history: Any) -> None:
 
 
 def current_keeper(cluster: Any) -> str:
-    """Returns the gateway that has last taken the role of committer and keeper."""
+    """Returns the node whose gateway has last taken the role of committer and keeper."""
     logs = [(cluster.directory / "logs" / gateway).read_text() for gateway in GATEWAYS]
-    return str(max(term for log in logs for term in NEW_KEEPER.findall(log))[1])
+    return str(max(term for log in logs for term in NEW_KEEPER.findall(log))[1]).removesuffix("-gateway")
 
 
 def explains_conflict(transfer: Event, events: dict[str, list[Event]]) -> bool:

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.lock;
 
-import org.geoquilt.rpc.RpcMethod;
-import org.geoquilt.runtime.Checkpoint;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -14,7 +12,9 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.runtime.Checkpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +115,8 @@ public final class CommitterElection {
     // A cancelled statement must not be taken for a failure of the catalog.
     boolean isFound =
         !term.equals(outOfReach)
-            && Checkpoint.during(() -> {}, () -> tryReplace(term, cause, Thread::startVirtualThread));
+            && Checkpoint.during(
+                () -> {}, () -> tryReplace(term, cause, Thread::startVirtualThread));
     return Optional.of(current).filter(found -> isFound && !found.equals(LockKeeperTerm.NONE));
   }
 
@@ -127,8 +128,10 @@ public final class CommitterElection {
    * Calls the other gateway of this term. Returns nothing if the call breaks, or if that gateway is
    * failing and has lost its role meanwhile.
    */
-  public <Q, A> Optional<A> callCommitter(LockKeeperTerm term, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
-    Optional<A> answer = monitor.call(term.gateway(), method, request, limit, () -> isWorthLeaving(term));
+  public <Q, A> Optional<A> callCommitter(
+      LockKeeperTerm term, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
+    Optional<A> answer =
+        monitor.call(term.gateway(), method, request, limit, () -> isWorthLeaving(term));
     answer.ifPresent(_ -> awaitsSuccessor = false);
     return answer;
   }

@@ -56,7 +56,8 @@ final class LockKeeper {
   /** Collects the locks of this gateway and of all others that are not lost. */
   void rebuild(LockProtocol.Declare own) {
     Set<String> others = catalog.members().gatewaysBeside(term.gateway());
-    Map<String, CompletableFuture<Optional<LockProtocol.Declare>>> calls = Maps.toMap(others, this::announce);
+    Map<String, CompletableFuture<Optional<LockProtocol.Declare>>> calls =
+        Maps.toMap(others, this::announce);
     awaitUnlessLost(calls);
     List<LockProtocol.Declare> answers =
         calls.values().stream().flatMap(call -> call.getNow(Optional.empty()).stream()).toList();
@@ -80,11 +81,17 @@ final class LockKeeper {
   }
 
   private void awaitUnlessLost(Map<String, ? extends CompletableFuture<?>> calls) {
-    CompletableFuture<Void> all = CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
     for (long tick = 0; tick < DECLARATION_LIMIT.dividedBy(GatewayMonitor.TICK); tick++) {
-      all.copy().completeOnTimeout(null, GatewayMonitor.TICK.toMillis(), TimeUnit.MILLISECONDS).join();
+      all.copy()
+          .completeOnTimeout(null, GatewayMonitor.TICK.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
       // Each gateway is asked about, so that all their silences are counted at once.
-      if (calls.keySet().stream().filter(other -> !calls.get(other).isDone() && !isLost(other)).toList().isEmpty()) {
+      if (calls.keySet().stream()
+          .filter(other -> !calls.get(other).isDone() && !isLost(other))
+          .toList()
+          .isEmpty()) {
         return;
       }
     }
