@@ -130,6 +130,37 @@ class SearchedJoinsTest {
             "Semi spatial join on st_dwithin.*\\n( +[A-Z].*\\n)* +-> (Index s|S)can trip");
   }
 
+  /** Each trip lies under many zones, whose dates it is compared with. */
+  @Test
+  void testComparisonsWithManyShapesAreAggregatedAsPairsAre() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE visit AS SELECT nullif(i % 9, 4) AS kind, date '2020-01-01' + nullif(i * 7 % 30, 3) AS day,
+          ST_Point(i % 100 / 100.0, i / 100 / 100.0) AS g FROM generate_series(0, 9999) i;
+        CREATE TABLE zone AS SELECT date '2020-01-01' + nullif(i * 3 % 20, 6) AS day,
+          ST_Expand(ST_Point(i / 50.0, 0.5), 0.4) AS g FROM generate_series(0, 39) i""");
+    for (String condition :
+        List.of(
+            "v.day > z.day",
+            "v.day <= z.day",
+            "z.day = v.day",
+            "z.day BETWEEN v.day - 5 AND v.day")) {
+      for (String calls :
+          List.of(
+              "min(v.day - z.day), max(z.day)",
+              "min(z.day - v.day), max(v.day - z.day)",
+              "min(z.day), max(z.day)",
+              "avg(v.kind), count(DISTINCT v.day)")) {
+        String query =
+            "SELECT v.kind, count(*), %s FROM visit v JOIN zone z ON ST_Intersects(z.g, v.g) AND %s GROUP BY 1 ORDER BY 1";
+        assertThat(analyst.run(query.formatted(calls, condition)))
+            .as("%s: %s", calls, condition)
+            .isNotEmpty()
+            .isEqualTo(analyst.run(query.formatted(calls, PLAIN.formatted(condition))));
+      }
+    }
+  }
+
   /** These are true of pairs that lie far apart, or where the predicate is NULL. */
   @ParameterizedTest
   @ValueSource(

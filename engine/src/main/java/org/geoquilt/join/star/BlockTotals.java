@@ -2,6 +2,7 @@ package org.geoquilt.join.star;
 
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.join.index.IndexSummaries;
 import org.geoquilt.join.index.JoinIndexBlock;
+import org.geoquilt.join.probe.IndexedSplit;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.scan.BlockCursor;
 import org.geoquilt.scan.BlockRows;
@@ -44,6 +46,12 @@ final class BlockTotals {
   /** For each index that is alone in an edge which needs a match, its live shapes; or else null. */
   private final List<LiveRows> required = new ArrayList<>();
 
+  /** The only index of all, if the join keeps all its live pairs; or else null. */
+  private final IndexedSplit only;
+
+  /** By the shapes that stand for a list's live ones, the position of a gathered row with those. */
+  private final Long2IntOpenHashMap positions = new Long2IntOpenHashMap();
+
   private final IntArrayList rows = new IntArrayList();
 
   /** The counts of the gathered rows, and then each of their sums. */
@@ -67,6 +75,12 @@ final class BlockTotals {
       boolean isSole = edge.plan().needsMatch() && edge.splits().size() == 1;
       edge.splits().forEach(split -> required.add(isSole ? split.shapes().live : null));
     }
+    List<IndexedSplit> all = edges.stream().flatMap(edge -> edge.splits().stream()).toList();
+    only =
+        all.size() == 1 && ShapeCodes.hasOwnPairs(all.getFirst().shapes().scan)
+            ? all.getFirst()
+            : null;
+    positions.defaultReturnValue(-1);
   }
 
   int size() {
@@ -126,13 +140,36 @@ final class BlockTotals {
     for (int list = 0; list < pairs.lists(); list++) {
       // All the rows of a list may have been deleted.
       if ((live == null || hasLive(pairs, list, live)) && kept[0][list] != 0) {
-        rows.add(first + (int) kept[0][pairs.lists() + list]);
-        totals[0].add((kept[0][list] + ONE_ROW / 2) >> SUM_BITS);
+        int at = positionOf(pairs, list);
+        if (at == rows.size()) {
+          rows.add(first + (int) kept[0][pairs.lists() + list]);
+          for (LongArrayList total : totals) {
+            total.add(0);
+          }
+        }
+        totals[0].elements()[at] += (kept[0][list] + ONE_ROW / 2) >> SUM_BITS;
         for (int sum = 1; sum < totals.length; sum++) {
-          totals[sum].add(kept[sum - 1][list] << (Long.SIZE - SUM_BITS) >> (Long.SIZE - SUM_BITS));
+          totals[sum].elements()[at] +=
+              kept[sum - 1][list] << (Long.SIZE - SUM_BITS) >> (Long.SIZE - SUM_BITS);
         }
       }
     }
+  }
+
+  /**
+   * Returns the gathered row that is joined to the same values as a list's points, or else the next
+   * position. A city's parcels mostly get the same from their subjoin, and so share a few rows.
+   */
+  private int positionOf(JoinIndexBlock pairs, int list) {
+    if (only == null || pairs.start(list + 1) - pairs.start(list) > 2) {
+      return rows.size();
+    }
+    long shapes = 0;
+    for (int entry = pairs.start(list); entry < pairs.start(list + 1); entry++) {
+      shapes = (shapes << Integer.SIZE) | (only.side().representative(pairs.shape(entry)) + 1L);
+    }
+    int known = positions.putIfAbsent(shapes, rows.size());
+    return known < 0 ? rows.size() : known;
   }
 
   private static boolean hasLive(JoinIndexBlock pairs, int list, LiveRows live) {
@@ -153,6 +190,7 @@ final class BlockTotals {
     }
     Batch points = scan.batch(rows.toIntArray(), context.ranges());
     rows.clear();
+    positions.clear();
     return needs.standingFor(points, drained);
   }
 }

@@ -55,6 +55,17 @@ final class Pass {
                 condition.evaluator().select(operands(points, tuples, pairs, condition.inputs)));
       }
     }
+    return rows(
+        points,
+        tuples,
+        pairs,
+        tuples.weights() == null
+            ? points.weightsAt(pairs.points())
+            : tuples.weightsAt(pairs.tuples()));
+  }
+
+  /** Takes pairs that are known to pass the conditions. The weights may be null. */
+  WeightedRows rows(Factor points, Factor tuples, SlotPairs pairs, long[] weights) {
     Batch given = operands(points, tuples, pairs, ofColumns);
     Vector[] values = unread(expressions.columns.size(), pairs.anyArray(points));
     for (int i = columns.nextSetBit(0); i >= 0; i = columns.nextSetBit(i + 1)) {
@@ -62,9 +73,7 @@ final class Pass {
     }
     return new WeightedRows(
         new Batch(pairs.size(), Arrays.asList(values)),
-        tuples.weights() == null
-            ? points.weightsAt(pairs.points())
-            : tuples.weightsAt(pairs.tuples()),
+        weights,
         added,
         points.statesAt(pairs.points()));
   }

@@ -58,6 +58,9 @@ public final class StarAggregation {
   private Pass rowPass;
   private int batchesToSkip;
 
+  /** Null unless ranges of tuples can stand for the pairs. */
+  private TupleRanges ranges;
+
   /** For points that come with states. */
   private Pass totalsPass;
 
@@ -91,6 +94,7 @@ public final class StarAggregation {
     whole = pass(PlanBuilder.range(0, grouping.calls().size()));
     cellPass = pass(ofShapes);
     rowPass = pass(others);
+    ranges = TupleRanges.of(grouping, expressions);
     totalledCalls = null;
   }
 
@@ -172,6 +176,11 @@ public final class StarAggregation {
     Factor points = joinedPoints(given, joinedSlots == slotCount ? null : isJoined);
     boolean fansOut = tuples.size() >= LEAST_PAIRS_A_ROW * joinedSlots;
     boolean fansIn = points.size() >= LEAST_PAIRS_A_ROW * joinedSlots;
+    if (ranges != null && context.takesFastPath(fansIn && fansOut)) {
+      return Iterators.transform(
+          Iterators.singletonIterator(ranges.pair(points, tuples, slotCount)),
+          ends -> whole.rows(points, tuples, ends.pairs(), ends.weights()));
+    }
     boolean isQuick = !rowPass.hasCalls() && !cellPass.operands.intersects(expressions.ofPoints);
     Factor cells =
         context.takesFastPath(fansIn && (isQuick || (fansOut && batchesToSkip-- <= 0)))
