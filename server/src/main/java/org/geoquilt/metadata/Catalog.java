@@ -152,6 +152,8 @@ public final class Catalog implements AutoCloseable {
     loads.invalidateCaches();
     times.invalidateCache();
     lockKeeper.noteRecovery();
+    // These may have read lost commits, and the recovery could end only the stored leases.
+    leases.deferred().forEach(Lease::close);
   }
 
   /** A snapshot that shows every commit that ended before this call began. */

@@ -16,7 +16,10 @@ final class ForcedRecoveries {
 
   private ForcedRecoveries() {}
 
-  /** Adds one and skips its ids, unless another writer comes first. */
+  /**
+   * Adds one and skips its ids, unless another writer comes first. It ends every open write, which
+   * may have read lost commits, and whose session has outlived the outage.
+   */
   static boolean tryToAdd(CatalogEntries entries, Leases leases) {
     CatalogEntries.Read<CatalogProto.Identity> before =
         entries.read(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
@@ -31,7 +34,8 @@ final class ForcedRecoveries {
         .setInDoubt(true)
         .setVersion(head.value().getVersion())
         .setFirstSkippedId(leases.firstOpenId());
-    return entries.apply(
+    List<StoreOperation> steps = new ArrayList<>(leases.endingAllWrites());
+    steps.addAll(
         List.of(
             Leases.advance(counter, IDS_SKIPPED),
             new StoreOperation.Replace(
@@ -41,6 +45,7 @@ final class ForcedRecoveries {
                 head.revision()),
             new StoreOperation.Replace(
                 CatalogEntries.TOP, CatalogEntries.encode(after.build()), before.revision())));
+    return entries.apply(steps);
   }
 
   /** Whether nothing in a copy shows that its last one was committed. */

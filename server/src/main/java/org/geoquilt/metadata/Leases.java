@@ -231,6 +231,14 @@ final class Leases {
     return copy.list(CatalogEntries.WRITES).stream().map(Long::valueOf).reduce(next, Math::min);
   }
 
+  /** Returns the steps that end the lease of every open write, whichever node holds it. */
+  List<StoreOperation> endingAllWrites() {
+    return openWrites().stream()
+        .flatMap(id -> pathsOfWrite(id).stream())
+        .<StoreOperation>map(path -> new StoreOperation.Delete(path, StoreOperation.ANY))
+        .toList();
+  }
+
   List<Long> openWrites() {
     return entries.numbers(CatalogEntries.WRITES);
   }

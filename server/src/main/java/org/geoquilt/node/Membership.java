@@ -22,9 +22,15 @@ final class Membership {
   /** Rare enough that a thousand idle workers cost the catalog little. */
   private static final Duration LINEAGE_PAUSE = Duration.ofSeconds(10);
 
+  /** A forced recovery is recorded a moment after the servers are back, so one look may miss it. */
+  private static final int MOST_ROUNDS_OF_DOUBT = 10;
+
   private final Node node;
   private final Catalog catalog;
   private Lineage seen;
+
+  /** After an outage, the lineage is verified in as many rounds of upkeep as the outage took. */
+  private int roundsOfDoubt;
 
   /**
    * Throws if the catalog is not the one that the connected node's directory knew, or if that
@@ -87,6 +93,15 @@ final class Membership {
   }
 
   private void keepAlive(Registration self) {
+    // A session outlives an outage, also one that ends with old disks or a forced recovery.
+    if (!catalog.isConnected()) {
+      roundsOfDoubt = Math.min(roundsOfDoubt + 1, MOST_ROUNDS_OF_DOUBT);
+    } else if (roundsOfDoubt > 0) {
+      if (!verify()) {
+        return;
+      }
+      roundsOfDoubt--;
+    }
     if (catalog.members().mayBeShownAsDown() && verify()) {
       LOG.info("{} lost its session with the catalog, and joins again", self.name());
       if (!catalog.members().rejoin(self)) {

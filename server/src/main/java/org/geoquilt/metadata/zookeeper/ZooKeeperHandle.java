@@ -1,5 +1,9 @@
 package org.geoquilt.metadata.zookeeper;
 
+import org.apache.zookeeper.ClientCnxn;
+import java.util.concurrent.CompletableFuture;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -15,6 +19,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 /**
  * A ZooKeeper session that knows how far it has seen. Every reply names the last transaction that
  * its server has applied, and no server that is behind that will serve the session afterwards.
+ *
+ * <p>No outage ends it. Only the servers do, or a {@link RefusedSessionCheck}.
  */
 @SuppressWarnings("try")
 final class ZooKeeperHandle extends ZooKeeper {
@@ -24,10 +30,35 @@ final class ZooKeeperHandle extends ZooKeeper {
 
   private static final int MOST_POLLS = 7;
 
+  /**
+   * The client gives its session up after four thirds of the timeout without a server, and no
+   * setting changes that. But servers that were down keep the session, with its leases and pins.
+   */
+  private static final VarHandle EXPIRATION_TIMEOUT = expirationTimeout();
+
   ZooKeeperHandle(
       String servers, int timeoutMillis, Watcher watcher, HostProvider hosts, ZKClientConfig config)
       throws IOException {
-    super(servers, timeoutMillis, watcher, false, hosts, config);
+    CompletableFuture<ClientCnxn> connection = new CompletableFuture<>();
+    Watcher outlasting =
+        event -> {
+          if (event.getType() == Watcher.Event.EventType.None) {
+            // The client sets the field anew before it reports each connection.
+            EXPIRATION_TIMEOUT.setVolatile(connection.join(), Integer.MAX_VALUE);
+          }
+          watcher.process(event);
+        };
+    super(servers, timeoutMillis, outlasting, false, hosts, config);
+    connection.complete(cnxn);
+  }
+
+  private static VarHandle expirationTimeout() {
+    try {
+      return MethodHandles.privateLookupIn(ClientCnxn.class, MethodHandles.lookup())
+          .findVarHandle(ClientCnxn.class, "expirationTimeout", int.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this release of ZooKeeper ends its sessions in another way", e);
+    }
   }
 
   long lastSeen() {
