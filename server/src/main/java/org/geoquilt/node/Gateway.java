@@ -81,6 +81,7 @@ public final class Gateway {
     store.reconnectPromptly();
     node.connect(store, _ -> {});
     store.useReadIndex(ReadIndex.start(node)::read);
+    GatewayReadiness.start(node, store);
     Membership membership = new Membership(node);
     if (!besideFirstServer) {
       // No coordinator has vouched for this ZooKeeper, which may be a copy.
@@ -173,7 +174,8 @@ public final class Gateway {
       Optional<Certificates.ServerTls> tls,
       GatewayServices services) {
     try {
-      PgServer server = node.own(PgServer.start(clients, tls, services));
+      PgServer server =
+          node.own(PgServer.start(clients, tls, services, node.isolation()::whyClientsMustLeave));
       node.finishesBy(server::finish);
       node.metrics().gauge("clients", "Connections that have logged in.", server::clients);
       return server.port();

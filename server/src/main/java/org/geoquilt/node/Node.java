@@ -60,6 +60,7 @@ public final class Node implements AutoCloseable {
   private final Volume volume;
   private volatile Optional<String> sickness = Optional.empty();
   private volatile boolean wedged;
+  private final IsolationDetector isolation = new IsolationDetector();
   private final RpcServer server;
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -146,6 +147,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Returns the verdict on this node's own links, which only a gateway probes. */
+  IsolationDetector isolation() {
+    return isolation;
+  }
+
   public RpcServer server() {
     return server;
   }
@@ -202,8 +208,11 @@ public final class Node implements AutoCloseable {
       return Optional.of(status);
     }
     return catalog.isConnected()
-        ? sickness.map(why -> "sick: " + why).or(() -> Optional.of(WEDGED).filter(_ -> wedged))
-        : Optional.of("cut off from the catalog");
+        ? sickness
+            .map(why -> "sick: " + why)
+            .or(() -> Optional.of(WEDGED).filter(_ -> wedged))
+            .or(isolation::whyNotReady)
+        : Optional.of(IsolationDetector.WITHOUT_CATALOG);
   }
 
   NodeDirectory directory() {

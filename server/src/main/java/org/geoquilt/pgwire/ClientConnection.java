@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 import org.geoquilt.error.SqlException;
@@ -38,6 +39,7 @@ final class ClientConnection implements AutoCloseable {
   private final Optional<Certificates.ServerTls> front;
   private final GatewayServices services;
   private final SessionRegistry sessions;
+  private final Supplier<Optional<String>> whyLeave;
   private Socket socket;
   private DataInputStream input;
   private MessageWriter writer;
@@ -47,11 +49,13 @@ final class ClientConnection implements AutoCloseable {
       Socket plain,
       Optional<Certificates.ServerTls> front,
       GatewayServices services,
-      SessionRegistry sessions) {
+      SessionRegistry sessions,
+      Supplier<Optional<String>> whyLeave) {
     this.plain = plain;
     this.front = front;
     this.services = services;
     this.sessions = sessions;
+    this.whyLeave = whyLeave;
   }
 
   void serve(PreAuthConnections.PendingLogin stay) throws IOException {
@@ -156,6 +160,11 @@ final class ClientConnection implements AutoCloseable {
   }
 
   private void converse(AccessControl access, Map<String, String> parameters) throws IOException {
+    Optional<String> unfit = whyLeave.get();
+    if (unfit.isPresent()) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "this gateway is " + unfit.get(), "Connect to another.", null);
+    }
     try (ProtocolHandler handler =
         new ProtocolHandler(
             services,
@@ -164,7 +173,8 @@ final class ClientConnection implements AutoCloseable {
             (InetSocketAddress) plain.getRemoteSocketAddress(),
             socket.getInputStream(),
             writer,
-            this::closeSoon)) {
+            this::closeSoon,
+            whyLeave)) {
       handler.session().admit();
       CancelKey key = sessions.add(access, handler);
       try {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.geoquilt.runtime.FailStop;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.PreAuthConnections;
@@ -33,20 +34,33 @@ public final class PgServer implements AutoCloseable {
   private final Set<ClientConnection> callers = ConcurrentHashMap.newKeySet();
   private final PreAuthConnections preAuth = new PreAuthConnections(MAX_STRANGERS, LOGIN_LIMIT);
   private final SessionRegistry sessions = new SessionRegistry();
+  private final Supplier<Optional<String>> whyLeave;
 
   private Thread acceptor;
 
-  private PgServer(Optional<Certificates.ServerTls> front, GatewayServices services)
+  private PgServer(
+      Optional<Certificates.ServerTls> front,
+      GatewayServices services,
+      Supplier<Optional<String>> whyLeave)
       throws IOException {
     this.front = front;
+    this.whyLeave = whyLeave;
     this.services = services;
   }
 
-  /** Binds the address, and serves until it is closed. With a front, every client must use TLS. */
+  /**
+   * Binds the address, and serves until it is closed. With a front, every client must use TLS.
+   *
+   * @param whyLeave says without waiting what the gateway is, if clients should go to another. No
+   *     login and no transaction begins meanwhile, and those that have begun go on
+   */
   public static PgServer start(
-      InetSocketAddress address, Optional<Certificates.ServerTls> front, GatewayServices services)
+      InetSocketAddress address,
+      Optional<Certificates.ServerTls> front,
+      GatewayServices services,
+      Supplier<Optional<String>> whyLeave)
       throws IOException {
-    PgServer server = new PgServer(front, services);
+    PgServer server = new PgServer(front, services, whyLeave);
     server.listener.setReuseAddress(true);
     server.listener.bind(address, MAX_STRANGERS);
     server.acceptor = FailStop.startService("pgwire-accept", server::acceptAll);
@@ -61,7 +75,7 @@ public final class PgServer implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
-        ClientConnection caller = new ClientConnection(socket, front, services, sessions);
+        ClientConnection caller = new ClientConnection(socket, front, services, sessions, whyLeave);
         callers.add(caller);
         PreAuthConnections.PendingLogin stay =
             preAuth.enter(socket.getInetAddress(), caller::evict);

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
@@ -44,6 +45,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   private final MessageWriter writer;
   private final Session session;
   private final Runnable hangUpSoon;
+  private final Supplier<Optional<String>> whyLeave;
   private final StatementObserver activity;
   private final ExtendedQueries extended;
 
@@ -68,9 +70,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       InetSocketAddress peer,
       InputStream socket,
       MessageWriter writer,
-      Runnable hangUpSoon) {
+      Runnable hangUpSoon,
+      Supplier<Optional<String>> whyLeave) {
     this.writer = writer;
     this.hangUpSoon = hangUpSoon;
+    this.whyLeave = whyLeave;
     this.activity = services.activity();
     this.session = new Session(services, access, parameters, peer, this);
     this.reader = new MessageReader(socket, writer::probe, session::disconnect);
@@ -141,10 +145,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private synchronized void leaveIdleness() {
     session.throwIfTerminated();
-    if (idle && dismissed) {
+    Optional<String> unfit = dismissed ? Optional.of("stopping") : whyLeave.get();
+    if (idle && unfit.isPresent()) {
       throw new SqlException(
-          SqlState.ADMIN_SHUTDOWN,
-          "terminating connection because the gateway is stopping",
+          dismissed ? SqlState.ADMIN_SHUTDOWN : SqlState.UNAVAILABLE,
+          "terminating connection because the gateway is " + unfit.get(),
           "Connect to another. Nothing that is still unanswered has been run.",
           null);
     }
