@@ -16,7 +16,7 @@ Such a shape is stored whole, as a collection is, with a spare bit set in its EW
 
 Three things had to change for the others:
 
-- `AreaRelation` took any crossing of edges for proof that a shape enters an area. That is false at a bow-tie's knot and along a spike, so a crossing now counts only where no third edge passes.
+- `AreaRelation`, which [`Crossings`](crossings.md) has since replaced, took any crossing of edges for proof that a shape enters an area. That is false at a bow-tie's knot and along a spike, so a crossing now counts only where no third edge passes.
 - The exact arrangement called a spike that runs into its polygon interior, while the point search and PostGIS call it boundary. It is now boundary.
 - A tombstone computes its row's place again from the shape. Geographies with overlapping parts were always stored in fragments, so the sorter of tombstones must know the column's type.
 

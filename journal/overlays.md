@@ -29,6 +29,8 @@ The answers are equal. In 24,000 random overlays, half of them on a lattice wher
 same vertices as OverlayNG's on the whole. What is left is about 90 µs for each pair that crosses: 42% of the profile is OverlayNG,
 and 31% the stand-in. A sum over crossings could save much of both, for areas alone.
 
+Since release 0.5, shapes in general position take a [tracing of their crossings](crossings.md), and the stand-in serves only the others.
+
 **Not covered.** Giant lines, and shapes with Z or M, are still overlaid whole. So is the giant with the smaller box, when two meet.
 
 ## Windows on a border

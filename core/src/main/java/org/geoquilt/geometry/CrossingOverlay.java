@@ -23,6 +23,9 @@ import org.locationtech.jts.geom.Polygon;
  * sorted. So nothing that is computed from it shows which of the two made it.
  */
 public final class CrossingOverlay {
+  /** The test for holes compares all rings, so a result that may have more is left to OverlayNG. */
+  private static final int MOST_CROSSINGS = 2048;
+
   private final Crossings crossings;
   private final GeometryFactory factory;
   private final Coordinate[] places;
@@ -53,14 +56,16 @@ public final class CrossingOverlay {
     }
   }
 
-  /** Returns null if a line is not simple, or if the result may have a hole. */
+  /** Returns null if a line is not simple, or if the result has a hole or very many parts. */
   public static Geometry intersection(Crossings crossings) {
-    return new CrossingOverlay(crossings).overlay(true);
+    return crossings.size() > MOST_CROSSINGS ? null : new CrossingOverlay(crossings).overlay(true);
   }
 
   /** Returns the first shape without the second, or null as above, or if the second is a line. */
   public static Geometry difference(Crossings crossings) {
-    return crossings.second.isArea() ? new CrossingOverlay(crossings).overlay(false) : null;
+    return crossings.second.isArea() && crossings.size() <= MOST_CROSSINGS
+        ? new CrossingOverlay(crossings).overlay(false)
+        : null;
   }
 
   private Geometry overlay(boolean keepsInside) {
@@ -162,7 +167,9 @@ public final class CrossingOverlay {
         polygons.add(shell(ring, pieces.get(first).path.size()));
       }
     }
-    return mayNest(polygons) ? null : together(polygons, Dimension.A);
+    return polygons.size() > MOST_CROSSINGS || mayNest(polygons)
+        ? null
+        : together(polygons, Dimension.A);
   }
 
   /** As in OverlayNG, it runs clockwise from the second vertex of its first piece. */

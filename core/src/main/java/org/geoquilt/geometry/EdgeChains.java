@@ -80,18 +80,13 @@ public final class EdgeChains {
     bytes.set(INT, 1, bytes.get(INT, 1) | UNSUITED);
   }
 
-  /** Whether little-endian EWKB is {@linkplain #markUnsuited marked}, or a collection's. */
-  public static boolean isUnsuited(MemorySegment ewkb) {
-    return (ewkb.get(INT, 1) & TYPE_MASK) == COLLECTION || (ewkb.get(INT, 1) & UNSUITED) != 0;
-  }
-
   /**
    * Reads the chains of little-endian EWKB, making no object for each vertex. Returns null for a
    * collection, and for a shape that is {@linkplain #markUnsuited marked}.
    */
   public static Fragment of(MemorySegment ewkb) {
     int type = ewkb.get(INT, 1) & TYPE_MASK;
-    if (isUnsuited(ewkb)) {
+    if (type == COLLECTION || (ewkb.get(INT, 1) & UNSUITED) != 0) {
       return null;
     }
     EdgeChains chains = new EdgeChains((int) (ewkb.byteSize() / (2 * Double.BYTES)));

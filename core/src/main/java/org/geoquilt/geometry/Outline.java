@@ -31,6 +31,9 @@ public final class Outline {
   /** A shape must be so many times as large as its clearance. */
   private static final double LEAST_SIZE = 1024;
 
+  /** A window with more edges is no longer small, and the whole giant is indexed instead. */
+  private static final int MOST_WINDOW_EDGES = 1 << 15;
+
   private static final int SWEEP_STEPS = 1 << 24;
 
   final PreparedFragment chains;
@@ -117,7 +120,10 @@ public final class Outline {
     return new Outline(chains.toFragment(Cell.ROOT, 2, false), window, area, factory);
   }
 
-  /** Fragments share edges. Returns false if two different ones begin at one place. */
+  /**
+   * Fragments share edges. Returns false if two different ones begin at one place, or there are too
+   * many.
+   */
   private static boolean addEdges(
       PreparedFragment fragment, Box window, Map<Coordinate, Coordinate> edges) {
     Set<Coordinate> own = new TreeSet<>();
@@ -129,7 +135,9 @@ public final class Outline {
           Coordinate end = new Coordinate(xy[edge + 2] + 0.0, xy[edge + 3] + 0.0);
           return !start.equals2D(end)
               && EdgePredicates.touches(xy, edge, window)
-              && !(own.add(start) && edges.computeIfAbsent(start, _ -> end).equals2D(end));
+              && !(own.add(start)
+                  && edges.computeIfAbsent(start, _ -> end).equals2D(end)
+                  && edges.size() <= MOST_WINDOW_EDGES);
         });
   }
 

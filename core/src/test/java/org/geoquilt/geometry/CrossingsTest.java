@@ -24,7 +24,7 @@ class CrossingsTest {
 
   @Test
   void testMatrixAndOverlaysAreThoseOfTheGeneralAlgorithms() {
-    for (int seed = 0; seed < briefOrFull(30, 200); seed++) {
+    for (int seed = 0; seed < briefOrFull(60, 200); seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       AwkwardShapes shapes = new AwkwardShapes(random);
       for (int pair = 0; pair < 200; pair++) {

@@ -151,25 +151,6 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     return cache.value(segment, SpatialForm.GIANT, make, set -> set.size() / Byte.SIZE);
   }
 
-  /** Returns the rows that are points, or that chains do not suit. The set must not be changed. */
-  BitSet withoutChains() {
-    Supplier<BitSet> make =
-        () ->
-            IntStream.range(0, segment.rows())
-                .filter(row -> !hasChains(row))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
-    return cache.value(segment, EdgeChains.class, make, set -> set.size() / Byte.SIZE);
-  }
-
-  private boolean hasChains(int row) {
-    Checkpoint.poll();
-    return switch (segment.form(row)) {
-      case PLACELESS, POINT -> false;
-      case ORDINARY -> !EdgeChains.isUnsuited(segment.wkb(row));
-      case GIANT -> true;
-    };
-  }
-
   private record InRanges(Class<?> kind, KeyRanges ranges) {}
 
   private static long bytesOf(KeyRanges ranges) {

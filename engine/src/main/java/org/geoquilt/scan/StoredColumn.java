@@ -1,7 +1,6 @@
 package org.geoquilt.scan;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -32,7 +31,6 @@ import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.Segment;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * Late materialisation: some rows of one column of a segment, read only when they are asked for. A
@@ -321,23 +319,19 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
     return new DictionaryVector(at(distinct.values()), distinct.positions());
   }
 
-  /** A shape with a coordinate that is not finite is stored with another box, and so is read. */
+  /** Only a shape without a place is read, since it may be NULL or empty. */
   @Override
   public Box[] boxes() {
     if (!hasShapes() || isLoaded()) {
       return null;
     }
-    BitSet odd = table.derived(segment).withoutChains();
     Box[] boxes = new Box[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      int row = rows[i];
-      if (i > 0 && row == rows[i - 1]) {
+      if (i > 0 && rows[i] == rows[i - 1]) {
         boxes[i] = boxes[i - 1];
-      } else if (row >= 0) {
-        boxes[i] =
-            !odd.get(row)
-                ? SegmentIndex.box(segment, row)
-                : at(new int[] {row}).get(0) instanceof Geometry shape ? Box.of(shape) : null;
+      } else if (rows[i] >= 0) {
+        Box box = SegmentIndex.box(segment, rows[i]);
+        boxes[i] = box.isEmpty() && at(new int[] {rows[i]}).isNull(0) ? null : box;
       }
     }
     return boxes;

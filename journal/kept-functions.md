@@ -1,0 +1,32 @@
+# Values that are kept with segments
+
+**Problem.** Work on stored shapes was repeated in every query: a burn's area on geography, a parcel's centroid, and whether a parcel lies within a burn.
+The join index knew only that two shapes meet, so it served `ST_Intersects` alone. The figures are from one worker on Atlas at 0.0025.
+
+| option | verdict |
+|---|---|
+| Put "inside, astride or touching" into the join index | Not built. It serves only a join's own predicate, and not `AND NOT ST_Within(a, b)`, a `CASE` or a measure. Every block would cost several times as much to build, also for joins that never ask |
+| **A memo table for each function and pair of segments, in the evaluator** (`KeptFunction`) | Chosen. It holds what the function itself returned, so invalid shapes need no rule of their own |
+
+A call is kept if it reads one or two stored columns of lines or polygons, gives a number, a truth or a centre, and has no constant but an integer, a text or a truth.
+So no distance, window or filter is in a key, and it is no cache of results: deletes, versions and policies choose the rows first, and only those rows are computed. A table takes up to 750,000 values, in the [cache of derived data](derived-data-cache.md).
+It is not carried through a merge or a restart.
+
+Every predicate that implies intersection now takes its pairs from the join index, and asks the kept function about each.
+The shapes had to stay unread on their way: `ProbeCoalescer`, `SubjoinOutput` and `DictionaryEvaluator` each decoded them, which at first hid the gain from every query with a window.
+
+For points, `ST_Contains` had an index of its own. A block now knows whether any of its points lies on an edge, and if none does, the index for intersection lends its lists. That saves the second build, and was not timed by itself.
+
+## Windows and boxes
+
+`WindowRegion` says whether a box is inside, outside or in doubt, for a rectangle, a polygon, a distance or a circle in metres. It served only points, and now also decides runs of stored lines and polygons.
+`ST_Within` still tests each shape, since a collapsed polygon is within nothing.
+
+A join by `&&` widens each probe by the side's largest giant, to reach that giant's home, and so compared all pairs. Now only the remote probes are that wide, and the operator reads stored boxes.
+Parcels with reserves went from over 8 s to 0.15 s. On many workers such probes still go to all of them.
+
+## No index for distances
+
+It was considered, and not built. An analyst's distance changes from query to query, so an index would be one for each power of two, each metric and each pair of tables, at the cost of an unfiltered join each.
+After the changes above, the search for distances was about a third of the family's profile, and the scans and other joins the rest. So joins by distance still make pairs, and do not take the [path from points to totals](points-to-totals.md).
+
