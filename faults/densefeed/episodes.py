@@ -56,17 +56,21 @@ class Episodes:
         time.sleep(5)
         return [gateway for gateway in GATEWAYS if gateway != node]
 
-    def committer_is_paused(self, sender: str | None = None) -> list[str]:
-        node = sender or self._committer()
-        pid = self.cluster.pids(node)[-1]
-        for seconds in (2.9, 3.3, 7):
+    def committer_is_paused(self, choose: Callable[[], str] | None = None) -> list[str]:
+        """The role moves, so each pause looks for its victim anew, and is judged by itself."""
+        spared = set(GATEWAYS)
+        for seconds in (0.25, 0.35, 1.1, 1.3, 2.9, 3.3, 7):  # A gateway is silent after 0.3 s, and lost after 1.2 s.
+            node, begin = (choose or self._committer)(), self.history.now()
+            pid = self.cluster.pids(node)[-1]
             self.history.tell("fault", what="pause the gateway", nodes=[node])
             with self._gateways_apart():
                 os.kill(pid, signal.SIGSTOP)
                 time.sleep(seconds)
                 os.kill(pid, signal.SIGCONT)
             time.sleep(3)
-        return [gateway for gateway in GATEWAYS if gateway != node]
+            spared.discard(node)
+            self.history.add("played", name="committer_pause", begin=begin, spared=[other for other in GATEWAYS if other != node])
+        return sorted(spared)
 
     def committer_is_cut_off(self, sender: str | None = None) -> None:
         node = sender or self._committer()
@@ -91,7 +95,7 @@ class Episodes:
         return self.committer_is_killed(self._sender())
 
     def sender_is_paused(self) -> list[str]:
-        return self.committer_is_paused(self._sender())
+        return self.committer_is_paused(self._sender)
 
     def sender_is_cut_off(self) -> None:
         self.committer_is_cut_off(self._sender())
