@@ -109,6 +109,10 @@ public final class CommitterElection {
   public Optional<LockKeeperTerm> committer() {
     LockKeeperTerm term = current;
     if (!term.equals(LockKeeperTerm.NONE) && !isSilent(term)) {
+      if (!isOwn(term)) {
+        // One that fails every load at once keeps nobody waiting, and must lose its role too.
+        challengeIfFailing(term);
+      }
       return Optional.of(term);
     }
     Cause cause = term.equals(LockKeeperTerm.NONE) ? Cause.VACANCY : Cause.VERDICT;
@@ -145,10 +149,15 @@ public final class CommitterElection {
       return false;
     } else if (!isCurrent(term) || (isOutOfReach() && isSilent(term))) {
       return true;
-    } else if (deservesDeposing(term) && challenging.compareAndSet(false, true)) {
+    }
+    challengeIfFailing(term);
+    return false;
+  }
+
+  private void challengeIfFailing(LockKeeperTerm term) {
+    if (deservesDeposing(term) && challenging.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> challenge(term));
     }
-    return false;
   }
 
   private void challenge(LockKeeperTerm term) {

@@ -19,6 +19,10 @@ sealed interface CommitVerdict {
     static Refused of(SqlException error) {
       return new Refused(error.state(), error.getMessage(), error.hint());
     }
+
+    SqlException toException() {
+      return new SqlException(state, message, hint, null);
+    }
   }
 
   /** Its token was revoked. It may be sent again with this one. */
@@ -26,6 +30,9 @@ sealed interface CommitVerdict {
 
   /** The committer does not know all that was written since the load's checks. */
   record Outdated() implements CommitVerdict {}
+
+  /** The committer cannot reach the catalog. That is its own fault, and says nothing of others. */
+  record CatalogMissed(Refused error) implements CommitVerdict {}
 
   /** It must commit by itself, which finds the exact error if there is one. */
   record Declined() implements CommitVerdict {}

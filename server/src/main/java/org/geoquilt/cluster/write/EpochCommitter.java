@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.health.GatewayMonitor;
@@ -67,7 +68,8 @@ final class EpochCommitter {
             clock,
             new EpochValidator(),
             new EpochStatistics(),
-            new SpareLease());
+            new SpareLease(),
+            new AtomicBoolean());
     yieldedAt = now();
   }
 
@@ -184,9 +186,11 @@ final class EpochCommitter {
   /** Says whether its epochs move. Any thread may ask. */
   GatewayMonitor.Status status() {
     long longAgo = now() - STUCK.toNanos();
-    return new GatewayMonitor.Status(
+    boolean standsStill =
         yieldedAt - longAgo < 0
-            && unfinished.stream().anyMatch(round -> round.lastStep() - longAgo < 0),
+            && unfinished.stream().anyMatch(round -> round.lastStep() - longAgo < 0);
+    return new GatewayMonitor.Status(
+        standsStill || shared.lacksCatalog().get(),
         unfinished.stream()
             .flatMap(round -> round.stall().workers().stream())
             .collect(toUnmodifiableSet()));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,7 +38,12 @@ final class EpochRound {
   /** A state that is younger than this is probably still the latest, and is not read again. */
   private static final Duration RECENT = Duration.ofMillis(20);
 
-  /** What all the rounds of a committer have in common. The clock counts nanoseconds. */
+  /**
+   * What all the rounds of a committer have in common.
+   *
+   * @param clock counts nanoseconds
+   * @param lacksCatalog is set from a failure to reach the catalog until the next good read
+   */
   record Shared(
       Catalog catalog,
       LoadPreparation preparation,
@@ -46,7 +52,8 @@ final class EpochRound {
       LongSupplier clock,
       EpochValidator validator,
       EpochStatistics statistics,
-      SpareLease spare) {}
+      SpareLease spare,
+      AtomicBoolean lacksCatalog) {}
 
   private final Shared shared;
   private final Catalog catalog;
@@ -109,6 +116,7 @@ final class EpochRound {
           () -> {
             begunAt = now();
             admitted = admit(loads, inFlight, readAfterSenders(loads));
+            shared.lacksCatalog().set(false);
             spare = admitted.isEmpty() ? Optional.empty() : shared.spare().take(checked);
           });
     }
@@ -248,6 +256,7 @@ final class EpochRound {
     if (failure instanceof SqlException error && epoch != null && epoch.wasRefused()) {
       refuseStalled(error);
     } else if (failure instanceof SqlException error && error.state() == SqlState.UNAVAILABLE) {
+      shared.lacksCatalog().set(true);
       undecided().forEach(each -> missCatalog(each, error));
     } else if (!isPutOff) {
       // Any one load may be the cause, so each is left to find its own error.
@@ -265,10 +274,10 @@ final class EpochRound {
         .forEach(each -> each.verdict.complete(CommitVerdict.Refused.of(refusal)));
   }
 
-  /** The committer may have lost only its session, so a load is refused only the second time. */
+  /** The committer may have lost only its session, so a load goes back only the second time. */
   private static void missCatalog(Submission submission, SqlException error) {
     if (submission.hasMissedCatalog) {
-      submission.verdict.complete(CommitVerdict.Refused.of(error));
+      submission.verdict.complete(new CommitVerdict.CatalogMissed(CommitVerdict.Refused.of(error)));
     }
     submission.hasMissedCatalog = true;
   }

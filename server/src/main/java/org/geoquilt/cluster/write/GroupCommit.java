@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
@@ -99,8 +98,8 @@ final class GroupCommit {
           firstRowIds.forEach(rows()::noteNumbered);
           return Optional.of(LoadRecord.committed(load.ticket().id(), version, load.request()));
         }
-        case CommitVerdict.Refused(SqlState state, String message, String hint) ->
-            throw new SqlException(state, message, hint, null);
+        case CommitVerdict.Refused refused -> throw refused.toException();
+        case CommitVerdict.CatalogMissed missed -> throw missed.error().toException();
         case CommitVerdict.InDoubt _ -> wasInDoubt = true;
         case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
         case CommitVerdict.Outdated _ -> {

@@ -84,6 +84,8 @@ final class RpcCommitters implements Committers {
     Optional<Answer> answer = election.callCommitter(term, COMMIT, load, ANSWER_LIMIT);
     if (answer.isEmpty()) {
       lastFailed = term;
+    } else if (answer.get().verdict() instanceof CommitVerdict.CatalogMissed) {
+      return own.submit(load).join();
     }
     return answer.map(Answer::verdict).orElseGet(CommitVerdict.InDoubt::new);
   }

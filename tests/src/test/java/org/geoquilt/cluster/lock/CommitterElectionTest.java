@@ -70,6 +70,19 @@ class CommitterElectionTest {
     assertThat(second.run("SELECT id FROM t ORDER BY id")).containsExactly("1", "2");
   }
 
+  @Test
+  void testCommitterWhoseCatalogFailsAtOnceFailsNoLoadOfAnotherGateway() throws SQLException {
+    second.run("INSERT INTO t VALUES (2, 0)");
+    cluster.gateway(1).catalog().close();
+
+    for (int load = 0; term().gateway().equals(cluster.gateway(1).name()); load++) {
+      assertThat(load).as("loads before the role has moved").isLessThan(5000);
+      second.run("INSERT INTO t VALUES (3, 0)");
+    }
+
+    assertThat(second.run("SELECT DISTINCT id FROM t ORDER BY id")).containsExactly("1", "2", "3");
+  }
+
   /** The holder goes on renewing its lease, so only the keeper's verdict can end the wait. */
   @Test
   void testLocksOfALostGatewayGoToAWaiter() throws SQLException {
