@@ -118,7 +118,9 @@ public final class DressRehearsal {
     do {
       pause(PAUSE);
     } while (cue == Cue.LARGE_TABLES && !demand.hasLargeTables.getAsBoolean());
-    awaitIdleCores(this::giveWayToUsers);
+    for (giveWayToUsers(); !IdleCores.areSpare(); giveWayToUsers()) {
+      pause(PAUSE);
+    }
   }
 
   /** The compilers' threads count as load, so this also lets them catch up. */

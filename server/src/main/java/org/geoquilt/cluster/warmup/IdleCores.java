@@ -52,6 +52,15 @@ public final class IdleCores {
     }
   }
 
+  /** Returns how many processors there are to look at, whatever share the JVM was told to use. */
+  public static int processors() {
+    try {
+      return affinity().bitCount();
+    } catch (IOException _) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+  }
+
   private static BigInteger affinity() throws IOException {
     return Files.readAllLines(Path.of("/proc/self/status")).stream()
         .filter(line -> line.startsWith(AFFINITY))

@@ -68,10 +68,10 @@ public record AotCache(Path file) {
    * makes it for later starts, once a large machine has idle cores.
    */
   void makeWhenIdle() {
-    Machine machine = Machine.current();
-    if (machine.processors() >= LEAST_PROCESSORS
-        && machine.memory() >= LEAST_MEMORY_MEBIBYTES
-        && isWanted()) {
+    if (isWanted()
+        && JvmSize.usesAotCache(Runtime.getRuntime().maxMemory() >> 20)
+        && IdleCores.processors() >= LEAST_PROCESSORS
+        && Machine.current().memory() >= LEAST_MEMORY_MEBIBYTES) {
       Thread.ofPlatform().daemon().name("aot-cache").start(this::startMaking);
     }
   }

@@ -92,6 +92,11 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
     return options;
   }
 
+  /** A crowded worker has no room for the classes of every kind of node. */
+  static boolean usesAotCache(long heapMebibytes) {
+    return heapMebibytes > CROWDED_HEAP;
+  }
+
   /** The JVM that trains the {@link AotCache} must lay out its objects as the nodes do. */
   static List<String> trainingOptions() {
     List<String> options = new ArrayList<>(COMMON);
@@ -103,10 +108,11 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
     List<String> options = new ArrayList<>(COMMON);
     options.add("-XX:+Use" + collector + "GC");
     options.add("-Xmx" + heap);
-    // A crowded worker has no room for dead code, or for the classes of every kind of node.
     if (heap.mebibytes() > CROWDED_HEAP) {
       // Or the growth of code and classes would force full collections, on all mirrors together.
       options.addAll(List.of("-XX:SweeperThreshold=60", "-XX:MetaspaceSize=192m"));
+    }
+    if (usesAotCache(heap.mebibytes())) {
       AotCache.ofThisBuild().ifPresent(cache -> options.addAll(cache.jvmOptions()));
     }
     options.add("-XX:ActiveProcessorCount=" + threads);
