@@ -1,1 +1,42 @@
-# The ahead-of-time cache
+# The ahead-of-time cache, and the collector's triggers
+
+**Problem.** After a restart of everything the first answer came after 14 s, and the target is 10. An [earlier trial](warm-starts.md#the-jdks-ahead-of-time-cache) of JDK 25's cache reached 9.4 s, but had been trained on the measured traffic, which no build can do.
+The [miniature cluster](dress-rehearsal.md) is a training run that needs no data. With a real coordinator beside it (`AotTraining`), one cache of 110 MB serves every kind of node and every collector.
+
+## What it gains
+
+One coordinator, gateway and worker were killed and started by `up` on two cores of a shared machine, three times each by turns.
+
+| | first answer, s | CPU, s: coordinator | gateway | worker | proportional memory of all three, MB |
+|---|--:|--:|--:|--:|--:|
+| f2506047 | 10.7 to 12.8 | 5.3 to 5.8 | 6.4 to 7.0 | 4.2 to 6.2 | 560 to 569 |
+| no cache | 10.7 to 11.6 | 5.3 to 6.0 | 6.4 to 7.3 | 4.7 to 4.8 | 590 to 605 |
+| the cache | 7.8 to 9.2 | 4.2 to 4.5 | 3.9 to 4.8 | 3.1 to 4.0 | 571 to 574 |
+
+Even with a cache of only two rounds, the rehearsal's first round ended after 17 s of CPU in place of 27, and its fifteenth after 47 in place of 64. Together the two [give the best first minute](dress-rehearsal.md#what-it-gains).
+Of a start's remaining 3 to 4.5 s, the compilers take about half, the main thread 0.9 s, and TLS to ZooKeeper up to 0.9. Turning the profiles off (`-XX:-AOTReplayTraining`) did not shorten the start.
+The launcher's JVM that prints the options takes 0.4 s, and 0.6 s with the cache, so it does without.
+
+## Who makes it
+
+Making it took 87 s and 131 s of CPU on two shared cores.
+
+| option | |
+|---|---|
+| the build | The README's first command would take half as long again on two cores, and so would every edit. Not built |
+| the release archive | A cache is good for one build of the JDK alone. Not built |
+| the first start, which waits for it | An upgrade would keep each node down for as long as the wait before a repair. Not built |
+| **`geoquilt prepare`, or else a process that the first node starts** | built. That node must have four cores, 8 GiB, idle time and the right to write there. It tries once for each build, unless it is killed |
+
+The launcher names the file by the jars and the JDK, and a new cache deletes the others in its directory. Workers with heaps of 256 MiB or less do not use it, since it loads the classes of every kind of node.
+
+## It must never stop a node
+
+- The JVM refuses a cache of other jars or options by itself, and goes on. It checks the contents only with `-XX:+VerifySharedSpaces`. `AotCacheTest` starts JVMs from caches that are cut short, overwritten and deleted.
+- JDK 25.0.3 also stores machine code for call adapters, and warned that one did not match its name. That code suits only the processor that made it, so it is left out.
+- The JVM will not start with both this cache and an archive of classes. So `DenseWorkers` drops it, and whoever adds `-Xshare` or `-XX:SharedArchiveFile` by hand must empty `GEOQUILT_CACHE`.
+
+## The collector's triggers
+
+Under Peak the growth of each worker's code cache forced a full collection of 0.2 to 0.5 s, on mirrors seconds apart. In one short run none came with `-XX:SweeperThreshold=60 -XX:MetaspaceSize=128m`.
+Nodes now have the first, and 192 MiB for the second, since a rehearsal loads more classes. A rehearsal also ends with a full collection, while the node is idle. These were not timed by themselves.

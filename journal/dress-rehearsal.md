@@ -1,1 +1,59 @@
-# Rehearsing on a miniature cluster
+# Rehearsing with SQL on a miniature cluster
+
+**Problem.** At f2506047 the first minute of Peak had a p99 of 9 to 11 s, and 0.6 s after 45 s of the real mix. The [old warm-up](warm-up.md) ran eight hand-built plans, on workers alone, during a user's load.
+It touched no load, epoch, tombstone, border, session or dispatcher, and each rewrite of the joins could leave it behind unnoticed. Running it for longer gained little.
+
+**A cold gateway is as bad as a cold worker.** In the runs below, f2506047's worker was busy for 35% of the time, while its gateway had no idle time and its feed stood still.
+
+## Options
+
+| | |
+|---|---|
+| more hand-built plans | They cannot reach the gateway's code or the commit, and they break with each change to `plan`. Not built |
+| made-up tables in the real cluster | Each node would compile only its own code. But it would take versions, history, labels and audit records, and could not run before there is a cluster. Not built |
+| made-up SQL on the real tables | This has the truest profiles, but there are no tables until the load is acknowledged, and it cannot write. `LikelyQueries` does this for a few seconds, and stays |
+| **a whole cluster in the node's process, and a JDBC client** | built: `DressRehearsal`, `MiniatureCluster`, `PracticeWorkload` and `queries.sql` |
+
+The miniature has six workers, so that there is a border, and a gateway and a controller. Its catalog is a `MemoryStore`. An embedded ZooKeeper would have needed four ports, and takes its TLS settings from properties of the whole process.
+It knows only `Worker.serve`, `Gateway.serve` and SQL, so it follows the engine. `DressRehearsalTest` fails if one of its statements does. A round has 20 queries, six loads and two corrections, and there are 30 rounds.
+
+## What it gains
+
+One worker and one gateway had a core each, with Atlas at 0.0025. They were restarted on loaded data, left until their warm-up had ended, and then offered 50 queries and 10 loads a second for 30 s.
+These are single runs on a heavily shared machine, about half as fast as a quiet one. Answers were not checked. The rehearsal had 25 rounds and 40,000 points.
+
+| | queries a second | p99, s: `viewport` | other queries | feed | CPU before the traffic, s: worker; gateway |
+|---|--:|--:|--:|--:|--:|
+| f2506047 | 14 | unanswered | unanswered | unanswered | 36; 23 |
+| the rehearsal | 48 | 0.68 | 1.7 | 5.4 | 88; 88 |
+| and the [ahead-of-time cache](ahead-of-time-cache.md), trained for 60 rounds | 51 | 0.23 | 1.5 | 0.47 | 94; 88 |
+
+At twice those rates, f2506047 answered 23 a second and the rehearsal 63, and both were swamped.
+
+In the last row's 30 s the worker still made 448 optimising compilations and 155 deoptimisations, against 996 and 220 [after the old warm-up](warm-starts.md#rehearsing) under other traffic. Its compilers took 4.2 s, mostly for pre-aggregation and postings.
+Those need segments of 16,384 rows and more, so the points were then raised to 100,000. Hardly any of the gateway's classes was new to its compiler, except those of ZooKeeper's client and of logging in. Each round now logs in.
+
+## What it costs
+
+With the cache, a worker had used 55 s of CPU when its rehearsal ended. It kept no thread and about 44 MiB of heap, and its resident size had grown from 260 to 510 MB, most of which is heap that it would soon touch anyway.
+About half of that work is for the other kind of node. So nobody waits for it, and it takes only what is spare:
+
+- A round begins only when half a core, and an eighth of the allowed cores, is idle. The compilers count as load, so they catch up between rounds.
+- It pauses for a second after each 50 ms of real queries, and ends after 10 s of them, or after five minutes.
+- A node that is started by hand rehearses at once. Under `up` it waits for large tables, and rehearses only if each worker and gateway has a processor. So small clusters, tests and two-core machines pay nothing.
+- A heap of under 1.25 GiB does not rehearse.
+
+The last two kinds of node also lose the old warm-up on a made-up map. That saves each worker 10 s of CPU in its first large load, and [had lowered](warm-up.md#indexes-built-ahead) the p99 of the first 10 s from 3.5 to 2.1 s.
+The miniature's nodes write about 30 lines to the real node's log, mostly under names that begin with `rehearsal-`. Its loads are not logged.
+
+## Wrong guesses
+
+- That smaller tables would make it cheap. A quarter of the rows left a round at about 1.2 s, since a query costs 35 ms in cold code whatever it reads. C2 took 23% of the samples, C1 12%, tasks 19% and sessions 15%.
+- That loading classes is the main cost. The first round ended after 29 s of CPU, and after 17 s with C1 alone. Code that collects profiles is what is slow.
+
+## What comes next
+
+- Let a worker plan each statement once and then replay the tasks, and give a gateway's miniature fewer workers. By the profile that would save about a third.
+- A load that follows the start at once still shares its time with the rehearsal. Its acknowledgement also still waits for the likely indexes and for up to 8 s of `LikelyQueries`, which derive rollups from the real rows.
+- Coordinators do not rehearse, and nor does ZooKeeper's client. A feed without queries makes the rehearsal give way only through the idle cores.
+- Compiling without speculation (`PerMethodTrapLimit=0`) might keep more of the rehearsed code. It was not tried together with this.
