@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.placement;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ public final class MeasuredWork {
   /** The recorded weights count as much as traces of this many seconds do. */
   private static final double PRIOR_SECONDS = 0.01;
 
+  private static final double TRACED_ROW_WEIGHT = 1e-3;
+
   private final Map<String, WorkProfile> profiles;
   private final double medianCalibration;
 
@@ -49,6 +52,20 @@ public final class MeasuredWork {
   /** Returns the work that these workers can do between them. */
   double capacity(List<String> workers) {
     return workers.stream().map(profiles::get).mapToDouble(one -> one.cores() * speed(one)).sum();
+  }
+
+  /**
+   * Adds a row of next to no weight at each traced key. The survey of rows misses most keys, and
+   * the work of a tile in which it found none could not be moved.
+   */
+  Sample withTracedKeys(Sample rows) {
+    List<Sample> samples = new ArrayList<>(List.of(rows));
+    for (WorkProfile profile : profiles.values()) {
+      double[] weights = new double[profile.places().keys().length];
+      Arrays.fill(weights, TRACED_ROW_WEIGHT);
+      samples.add(new Sample(profile.places().keys(), weights, List.of()));
+    }
+    return Sample.merge(samples);
   }
 
   /** Returns the work of each tile. One without rows has none, since moving it would move none. */

@@ -129,13 +129,14 @@ public final class Placement {
    */
   public static Layout follow(
       Layout current, Sample stored, MeasuredWork work, Map<String, String> hosts, int minTiles) {
-    Layout tiles = current.reweighed(stored);
+    Sample rows = work.withTracedKeys(stored);
+    Layout tiles = current.reweighed(rows);
     for (int round = 0; round < ESTIMATES; round++) {
       double[] byTile = work.byTile(tiles);
       if (Arrays.stream(byTile).sum() == 0) {
         return current;
       }
-      tiles = TileSplitter.cut(WorkWeights.blended(tiles, byTile), stored, hosts.size(), minTiles);
+      tiles = TileSplitter.cut(WorkWeights.blended(tiles, byTile), rows, hosts.size(), minTiles);
     }
     FailureDomains domains = new FailureDomains(hosts);
     Placement placement =

@@ -103,11 +103,15 @@ class MeasuredWorkTest {
                     .isLessThanOrEqualTo(WorkLeveller.MOST_ROWS * after.rowWeight() / 8));
   }
 
-  @Test
-  void testOneHotKeyIsNotPassedAround() {
+  /** The key is either one of the sampled rows, or lies between two of them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void testOneHotKeyIsNotPassedAround(boolean sampled) {
+    long key = sampled ? ROWS.keys()[1000] : (ROWS.keys()[1000] + ROWS.keys()[1001]) / 2;
+    Sample hot = new Sample(new long[] {key}, new double[] {1000 * ROWS.weight()}, List.of());
     Layout before = fresh(24);
     SimulatedWork work =
-        new SimulatedWork(priced(key -> key == ROWS.keys()[1000] ? 1e7 : 1), _ -> 1);
+        new SimulatedWork(Sample.merge(List.of(ROWS, hot)), _ -> 1);
 
     // Its tile's other rows may leave it, since only a finer tile shows that they are idle.
     Layout isolated = follow(before, work, 4);

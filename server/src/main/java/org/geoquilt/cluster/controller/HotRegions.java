@@ -96,7 +96,7 @@ final class HotRegions {
       holdings = layout.rangesByWorker();
       settledAt = now + SETTLING.toNanos();
     }
-    if (now - settledAt < 0 || !areTypical(layout, reports)) {
+    if (now - settledAt < 0 || seconds > (double) LONGEST_REPORT.toSeconds() || !areTypical(layout, reports)) {
       forget();
       return;
     }
@@ -106,6 +106,7 @@ final class HotRegions {
             profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
     double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * utilisation(layout.workers()));
+    debts.keySet().retainAll(layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet()));
     for (ReplicaSet set : layout.replicaSets()) {
       double debt = debts.getOrDefault(set.replicas(), 0.0);
       debts.put(
@@ -164,6 +165,7 @@ final class HotRegions {
     return greatestDebt() >= price()
             && hotSeconds >= (double) LEAST_HOT.toSeconds()
             && tracedSeconds >= (double) LEAST_TRACED.toSeconds()
+            && nanos.getAsLong() - heardAt <= LONGEST_REPORT.toNanos()
             && layout.rangesByWorker().equals(holdings)
         ? Optional.of(new MeasuredWork(profiles))
         : Optional.empty();

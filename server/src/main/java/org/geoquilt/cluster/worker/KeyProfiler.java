@@ -55,6 +55,8 @@ final class KeyProfiler {
 
   /** One task's samples. */
   private static final class Trace implements WorkTrace {
+    private static final long NOWHERE = -1;
+
     private final KeyRanges ranges;
     private final int resolution;
     private final LongArrayList keys = new LongArrayList();
@@ -62,8 +64,9 @@ final class KeyProfiler {
     private final long beganCpuNanos = CPU_CLOCK.getCurrentThreadCpuTime();
     private long chargedCpuNanos = beganCpuNanos;
     private long chargedAt = System.nanoTime();
-    private Segment segment;
-    private int row;
+
+    /** The key of the rows in hand. It is read at once, since their segment may be closed later. */
+    private long key = NOWHERE;
 
     Trace(KeyRanges ranges, int resolution) {
       this.ranges = ranges;
@@ -76,24 +79,22 @@ final class KeyProfiler {
     }
 
     @Override
-    public void at(Segment next, int nextRow) {
-      if (segment == null || System.nanoTime() - chargedAt >= STEP_NANOS) {
+    public void at(Segment segment, int row) {
+      if (key == NOWHERE || System.nanoTime() - chargedAt >= STEP_NANOS) {
         charge();
       }
-      segment = next;
-      row = nextRow;
+      key = segment.homeKey(row);
     }
 
     @Override
     public void nowhere() {
       charge();
-      segment = null;
+      key = NOWHERE;
     }
 
     private void charge() {
       long cpuNanos = CPU_CLOCK.getCurrentThreadCpuTime();
-      long key = segment == null ? -1 : segment.homeKey(row);
-      if (key >= 0 && ranges.contains(key)) {
+      if (key != NOWHERE && ranges.contains(key)) {
         keys.add(key);
         seconds.add((cpuNanos - chargedCpuNanos) / 1e9);
       }

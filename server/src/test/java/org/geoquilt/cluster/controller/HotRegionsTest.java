@@ -87,6 +87,14 @@ class HotRegionsTest {
   }
 
   @Test
+  void testReportsOfAnEarlierTermAreForgotten() {
+    assertThat(run(1, 0, HOUR)).isLessThan(HOUR);
+    nanos += HOUR * 1_000_000_000L;
+
+    assertThat(run(0, 0, HOUR)).isEqualTo(HOUR);
+  }
+
+  @Test
   void testAttemptsBecomeRare() {
     int attempts = 0;
     for (int seconds = run(1, 0, HOUR); seconds < HOUR; seconds += run(1, 0, HOUR)) {
