@@ -110,8 +110,7 @@ class MeasuredWorkTest {
     long key = sampled ? ROWS.keys()[1000] : (ROWS.keys()[1000] + ROWS.keys()[1001]) / 2;
     Sample hot = new Sample(new long[] {key}, new double[] {1000 * ROWS.weight()}, List.of());
     Layout before = fresh(24);
-    SimulatedWork work =
-        new SimulatedWork(Sample.merge(List.of(ROWS, hot)), _ -> 1);
+    SimulatedWork work = new SimulatedWork(Sample.merge(List.of(ROWS, hot)), _ -> 1);
 
     // Its tile's other rows may leave it, since only a finer tile shows that they are idle.
     Layout isolated = follow(before, work, 4);

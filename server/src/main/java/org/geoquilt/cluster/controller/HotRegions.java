@@ -96,7 +96,9 @@ final class HotRegions {
       holdings = layout.rangesByWorker();
       settledAt = now + SETTLING.toNanos();
     }
-    if (now - settledAt < 0 || seconds > (double) LONGEST_REPORT.toSeconds() || !areTypical(layout, reports)) {
+    if (now - settledAt < 0
+        || seconds > (double) LONGEST_REPORT.toSeconds()
+        || !areTypical(layout, reports)) {
       forget();
       return;
     }
@@ -106,7 +108,10 @@ final class HotRegions {
             profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
     double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * utilisation(layout.workers()));
-    debts.keySet().retainAll(layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet()));
+    debts
+        .keySet()
+        .retainAll(
+            layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet()));
     for (ReplicaSet set : layout.replicaSets()) {
       double debt = debts.getOrDefault(set.replicas(), 0.0);
       debts.put(
