@@ -138,7 +138,7 @@ class SearchedJoinsTest {
         CREATE TABLE visit AS SELECT nullif(i % 9, 4) AS kind, date '2020-01-01' + nullif(i * 7 % 30, 3) AS day,
           ST_Point(i % 100 / 100.0, i / 100 / 100.0) AS g FROM generate_series(0, 9999) i;
         CREATE TABLE zone AS SELECT date '2020-01-01' + nullif(i * 3 % 20, 6) AS day,
-          ST_Expand(ST_Point(i / 50.0, 0.5), 0.4) AS g FROM generate_series(0, 39) i""");
+          ST_Expand(ST_Point(i / 50.0, 0.5), 0.4) AS g FROM generate_series(0, 49) i""");
     for (String condition :
         List.of(
             "v.day > z.day",

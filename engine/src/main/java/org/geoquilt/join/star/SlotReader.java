@@ -40,6 +40,9 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   private final RollupReader.Result rollups;
   private final Buffers buffers;
 
+  /** How many of the buffered points were divided into slots. */
+  private int slotted;
+
   /** A list whose new places are not cleared. */
   private static final class Ints {
     private int[] values = {};
@@ -143,11 +146,15 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     for (int slot = 0; slot < slotCount; slot++) {
       probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
     }
-    context.count("pre-aggregation", count);
+    slotted += count;
     rollups.charge(block, count);
   }
 
   private SlottedPoints drain() {
+    if (slotted > 0) {
+      context.count("pre-aggregation", slotted);
+      slotted = 0;
+    }
     Batch points = scan.batch(buffers.rows.drain(), context.ranges());
     int[] slots = buffers.slots.drain();
     int[] probes = buffers.probes.drain();

@@ -1,12 +1,15 @@
 package org.geoquilt.join.star;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.aggregate.Accumulators;
 import org.geoquilt.operator.key.RowsByCode;
@@ -23,6 +26,9 @@ final class TupleRanges {
   private static final Map<String, String> MIRRORED =
       Map.of("<", ">", "<=", ">=", ">", "<", ">=", "<=", "=", "=");
 
+  /** So many tuples are quicker to compare one by one with a run of points than to search. */
+  private static final int MOST_SCANNED_TUPLES = 32;
+
   /** An operand of the points is an upper or a lower bound for the compared value. */
   private record Bound(int operand, boolean isUpper, boolean isInclusive) {}
 
@@ -37,6 +43,11 @@ final class TupleRanges {
 
   /** Which end of a range the grouping needs: 1 for the last, -1 for the first, or 0 for none. */
   private int end;
+
+  // Each point's range among the sorted tuples, and the place of a bound. These are reused.
+  private int[] froms = {};
+  private int[] tos = {};
+  private long[] below = {};
 
   private TupleRanges(StarExpressions expressions) {
     this.expressions = expressions;
@@ -136,54 +147,105 @@ final class TupleRanges {
       LongArrays.quickSortIndirect(bySlot.rows(), values.values(), starts[slot], starts[slot + 1]);
     }
     long[] sorted = values.take(bySlot.rows()).values();
-    int[] froms = new int[points.size()];
-    int[] tos = new int[froms.length];
-    for (int point = 0; point < froms.length; point++) {
-      froms[point] = starts[points.slots()[point]];
-      tos[point] = starts[points.slots()[point] + 1];
+    int count = points.size();
+    froms = IntArrays.grow(froms, count, 0);
+    tos = IntArrays.grow(tos, count, 0);
+    below = LongArrays.grow(below, count, 0);
+    int[] slots = points.slots();
+    for (int from = 0, to; from < count; from = to) {
+      to = RowNumbers.runEnd(slots, from, count);
+      Arrays.fill(froms, from, to, starts[slots[from]]);
+      Arrays.fill(tos, from, to, starts[slots[from] + 1]);
     }
     for (Bound bound : bounds) {
-      narrow(bound, (LongVector) points.values()[bound.operand].flat(), sorted, froms, tos);
+      LongVector limits = (LongVector) points.values()[bound.operand].flat();
+      findPlaces(limits.values(), bound.isUpper == bound.isInclusive, slots, starts, sorted);
+      narrow(bound.isUpper, limits.nulls(), count);
     }
-    return ends(froms, tos, bySlot.rows());
+    return ends(count, bySlot.rows());
   }
 
-  private static void narrow(
-      Bound bound, LongVector limits, long[] sorted, int[] froms, int[] tos) {
-    long[] values = limits.values();
-    boolean countsEqual = bound.isUpper == bound.isInclusive;
-    int[] moved = bound.isUpper ? tos : froms;
-    for (int point = 0; point < froms.length; point++) {
-      long limit = values[point];
-      int first = froms[point];
-      // The number of steps depends on the slot alone, so no branch depends on the point.
-      for (int left = tos[point] - first; left > 0; left /= 2) {
-        long middle = sorted[first + left / 2];
-        first += (countsEqual ? middle <= limit : middle < limit) ? left - left / 2 : 0;
+  /** Finds, for each point, where the sorted values of its slot that are less, or equal, end. */
+  private void findPlaces(
+      long[] limits, boolean orEqual, int[] slots, int[] starts, long[] sorted) {
+    boolean areSmall = areSmall(limits) && areSmall(sorted);
+    for (int from = 0, to; from < slots.length; from = to) {
+      to = RowNumbers.runEnd(slots, from, slots.length);
+      int first = starts[slots[from]];
+      int end = starts[slots[from] + 1];
+      if (areSmall && end - first <= MOST_SCANNED_TUPLES) {
+        Arrays.fill(below, from, to, first);
+        for (int tuple = first, next = first; tuple < end; tuple = next) {
+          while (next < end && sorted[next] == sorted[tuple]) {
+            next++;
+          }
+          addIfGreater(limits, sorted[tuple] - (orEqual ? 1 : 0), next - tuple, from, to, below);
+        }
+      } else {
+        for (int point = from; point < to; point++) {
+          below[point] = search(sorted, first, end, limits[point], orEqual);
+        }
       }
-      moved[point] = first;
-    }
-    for (int point = 0; limits.nulls() != null && point < froms.length; point++) {
-      tos[point] = limits.nulls()[point] ? froms[point] : tos[point];
     }
   }
 
-  private Weighted ends(int[] froms, int[] tos, int[] order) {
+  /** Whether no difference of such numbers overflows. */
+  private static boolean areSmall(long[] values) {
+    long magnitudes = 0;
+    for (long value : values) {
+      magnitudes |= value ^ (value >> (Long.SIZE - 1));
+    }
+    return magnitudes >>> (Long.SIZE - 3) == 0;
+  }
+
+  /** This loop becomes vector instructions. */
+  private static void addIfGreater(
+      long[] limits, long value, long count, int from, int to, long[] below) {
+    for (int point = from; point < to; point++) {
+      below[point] += ((value - limits[point]) >> (Long.SIZE - 1)) & count;
+    }
+  }
+
+  private static int search(long[] sorted, int from, int to, long limit, boolean orEqual) {
+    int first = from;
+    for (int left = to - from; left > 0; left /= 2) {
+      long middle = sorted[first + left / 2];
+      first += (orEqual ? middle <= limit : middle < limit) ? left - left / 2 : 0;
+    }
+    return first;
+  }
+
+  private void narrow(boolean isUpper, boolean[] nulls, int count) {
+    for (int point = 0; isUpper && point < count; point++) {
+      tos[point] = Math.min(tos[point], (int) below[point]);
+    }
+    for (int point = 0; !isUpper && point < count; point++) {
+      froms[point] = Math.max(froms[point], (int) below[point]);
+    }
+    for (int point = 0; nulls != null && point < count; point++) {
+      tos[point] = nulls[point] ? 0 : tos[point];
+    }
+  }
+
+  /** The signs of differences decide, since a branch would often be mispredicted. */
+  private Weighted ends(int pointCount, int[] order) {
+    int[] firsts = froms;
+    int[] lasts = tos;
     int count = 0;
-    for (int point = 0; point < froms.length; point++) {
-      count += tos[point] > froms[point] ? 1 : 0;
+    for (int point = 0; point < pointCount; point++) {
+      count += (firsts[point] - lasts[point]) >>> (Integer.SIZE - 1);
     }
     int[] points = new int[count];
     for (int point = 0, pair = 0; pair < count; point++) {
       points[pair] = point;
-      pair += tos[point] > froms[point] ? 1 : 0;
+      pair += (firsts[point] - lasts[point]) >>> (Integer.SIZE - 1);
     }
     int[] tuples = new int[count];
     long[] weights = new long[count];
     for (int pair = 0; pair < count; pair++) {
       int point = points[pair];
-      tuples[pair] = order[end > 0 ? tos[point] - 1 : froms[point]];
-      weights[pair] = (long) tos[point] - froms[point];
+      tuples[pair] = order[end > 0 ? lasts[point] - 1 : firsts[point]];
+      weights[pair] = (long) lasts[point] - firsts[point];
     }
     return new Weighted(new SlotPairs(count, points, tuples), weights);
   }
