@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.session.SqlClient;
 import org.geoquilt.storage.disk.LocalFile;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +142,8 @@ class HalfAliveGatewayTest {
       awaitReadiness("cut off from the catalog");
       assertClientsStayFor(Duration.ofSeconds(18));
       cluster.start("coordinator-1");
+      // The server keeps an abandoned session, and its lease, for one timeout.
+      assertClientsStayFor(ZooKeeperStore.SESSION_TIMEOUT.plusSeconds(2));
       awaitReadiness("ready");
 
       writer.run("COMMIT");
