@@ -30,3 +30,36 @@ Parcels with reserves went from over 8 s to 0.15 s. On many workers such probes 
 It was considered, and not built. An analyst's distance changes from query to query, so an index would be one for each power of two, each metric and each pair of tables, at the cost of an unfiltered join each.
 After the changes above, the search for distances was about a third of the family's profile, and the scans and other joins the rest. So joins by distance still make pairs, and do not take the [path from points to totals](points-to-totals.md).
 
+## Figures
+
+One worker was pinned to one core of a machine whose load was 80 to 140. Each run restarted it, warmed it with about 120 other queries, and asked the five families of shapes and distances from a new seed, each query once.
+So the compiler and the building of indexes are in these times, and few values were kept yet. The new build also has the other changes of release 0.5 up to 9def0caa.
+
+| seed | queries | release 0.4: seconds; of CPU | new: seconds; of CPU |
+|---|--:|--:|--:|
+| 71 | 177 | 24.8; 21 | 19.9; 15 |
+| 72 | 158 | 21.5; 18 | 15.6; 12 |
+| 73 | 151 | 21.2; 17 | 16.4; 12 |
+
+That is 1.4 to 1.5 times less CPU, and far from the aim of five. `overlays`, `polygons` and `companions` were quicker in all three runs, and `nearest` in two.
+**`distances` was 11 to 18% slower in all three**, and the cause was not found. In a later profile of that family and `polygons`, the compiler had 26% and the prebuilding of indexes 21%.
+
+These joins are not `variety`'s. They use 30,000 lines of 20 vertices too, and both builds gave the same sums. Each is the median of four runs with other rows, in ms.
+
+| join | release 0.4 | new, for new pairs | new, asked again |
+|---|--:|--:|--:|
+| lines that cross lines | 2,300 | 740 | 47 |
+| metres of lines in each parcel | 1,200 | 820 | 63 |
+| lengths of lines in reserves | 640 | 260 | 30 |
+| each parcel's share in a reserve | 1,020 | 250 | 34 |
+| the areas where burns overlap | 1,620 | 1,030 | 50 |
+| parcels that touch | 780 | 830 | 34 |
+| the points of a common species with parcels, by `&&` | 650 | 520 | 420 |
+
+Commit 50bab132, which is not in the product, has a distance join decide a small probe by its box where the other shape is much larger. It passes `RandomJoinsTest` at its brief size, and lacks only a run at full size.
+For parcels near reserves that took 510 ms to 270 on the plane, and 790 to 440 on geography, in one run each.
+For parcels near burns it took 120 to 150, so it is used only beside a shape sixteen times as large.
+
+`variety check` on four workers found no wrong answer in 226 queries of these families and `gaps`, nor in 143 after deletes, updates and a small load. PostGIS did not finish 45 more.
+
+**Next:** a join index for `&&`, kept outlines, and measuring on a quiet machine with a warm compiler.
