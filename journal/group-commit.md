@@ -1,5 +1,7 @@
 # Group commit: small loads as epochs
 
+The committer is now elected, and its timers and fallback are gone; see [one committer](one-committer.md).
+
 **Problem.** Every load had a commit of its own: a lease, a file and two syncs on each worker, a probe, and a race for the catalog's head.
 [Alone](peak.md#the-bottlenecks-of-7bf014e2), a load of 100 rows cost 11 ms on each worker, 52 at the gateways and 42 at the coordinators. Together they cost more, since all but one lose each race.
 With a primary key, each loser also ran a query again. [The manual](group-commit.md#details-as-of-release-03) says what was built.

@@ -1,5 +1,7 @@
 # Real row locks, with queues and a keeper that has a term
 
+The committer is now elected, and its timers and fallback are gone; see [one committer](one-committer.md).
+
 **Problem.** [The first locks](row-locks.md) were advice. Their table never refused a request, so every difficulty cost the holder its locks: a wait of 10 s, a deadlock, a full table, a large statement, or a gateway's restart.
 The holder then failed with 40001, although it had come first. QGIS lost all edits of a transaction group that way. A request also had to find all its rows free at one moment, so an `UPDATE` of many rows starved beside a feed.
 The review of 7e613a31 traced seven bugs to this design.

@@ -55,3 +55,68 @@ An epoch read the head, the labels, the counter of ids, the head again, the clai
 - Each table's log is encoded once for a round, and travels as an attachment, so a connection carries it again only when it has changed. Leaving unchanged tables out of the probe would save the worker's look-ups too. But a worker can lose a segment between two epochs, and only its answer may prove otherwise.
 
 So an epoch that follows another makes two or three round trips, one of them a write, where it made ten with two writes. An epoch that overlaps another still writes its own lease.
+
+## Figures
+
+**Stalls.** Each cluster of `outages/stalls` had six quiet cores. The table has the longest wait in seconds, from **one run** of the new code. Release 0.4 was not run by turns; its figures are from the review of that release. No promise was broken.
+
+| fault | release 0.4: load; correction | now: query | load | correction |
+|---|--:|--:|--:|--:|
+| committer frozen | 4.6; 5.2 | 1.6 | 1.7 (0.3) | 0.4 (0.3) |
+| committer killed | 0.2; 0.2 | 0.1 | 0.1 | 0.2 |
+| committer stopped 90% of the time | 1.6; 2.0 | 1.6 | 2.0 (0.4) | 2.0 (1.0) |
+| a lock's holder killed | 1.1; 10.5 | 0.1 | 0.2 | 0.2 |
+| a lock's holder frozen | 1.1; 10.5 | 1.4 | 1.3 (0.2) | 1.6 |
+| the zone of leader and committer frozen | 5.3; 9.3 | 2.6 | 2.7 | 2.8 |
+
+Brackets give the longest attempt at a gateway that was not harmed. The rest of those waits is the harmed gateway's own clients, who leave after 1.5 s without `/ready`. The zone's wait is mostly ZooKeeper's election.
+
+**The committer that is cut off from the gateways, or from the workers, has no figure on quiet cores.** Both ran once at a load average of about 200, where a load waited 16 s before any fault. No promise was broken, though the judge noticed only 11 of its 13 forgeries of that record.
+Cut off from the workers, it lost its role after about 2 s. Cut off from the gateways, the role moved three times in 5 s, and seven corrections got 40001.
+
+**The role moves too readily when everything is slow.** In that run it moved four times in 17 s before the first fault, mostly because the committer looked stuck. With ZooKeeper's leader stopped 90% of the time on a starved machine, it moved three times in 12 s, and loads waited 11.5 s. Release 0.4 had 2.9 s on quiet cores, so the cause is not proven.
+The commit daf26103, on the branch `keep/commit-slow-catalog`, tolerates an unfit committer for 3 s more whenever the challenger's own read and write of the catalog take over 250 ms. It passes `CommitterElectionTest`, and lacks a test of its own and any figure. Run `leader-slow` with and without it first.
+
+**A lone writer** sent labelled loads of 20 points to one coordinator, gateway and worker, which shared two cores with it. The builds ran by turns, 300 loads each, after 1,500 to warm up.
+
+| median and p99, in ms | turn 1 | turn 2 | turn 3 | turn 4 |
+|---|--:|--:|--:|--:|
+| release 0.4 | 25.2; 54 | 26.5; 74 | 25.9; 56 | 21.9; 47 |
+| now | 21.3; 50 | 23.6; 69 | 23.6; 63 | 18.3; 47 |
+
+So the round trips gain 2 to 4 ms there, and the floor of 5 ms is far off. The three changes were not timed apart, and the new build has other changes too. A load's own statement takes two snapshots, and the worker's sync and the catalog's are still in series.
+Why a load takes 0.16 to 0.27 s on many machines is not answered. It needs a cluster: time each step of an epoch on 96 machines, with and without queries. Under a feed, half the wait is `EpochPacing`'s 55 ms, which this leaves alone.
+
+**Wrong verdicts.** The cluster of `stalls` ran for six minutes on 18 cores with a load average of 80 to 130. Its gateways took another for silent 12 times without a fault, for 0.25 to 1.0 s, and two observers often reported the same pause. None of these reached the 1.2 s that costs locks.
+On quiet cores, three clusters ran for over two minutes each, from cold, without a wrong verdict. Each one is logged as "was taken for silent". Ten minutes of Peak were not counted.
+
+**What the quick verdict on locks costs.** Release 0.4 lost no lock in a pause of 4 s. Now a block that is open at the paused gateway gets 40001 if somebody wanted its row: 4 blocks beside 351 commits in `faults/cases/gateways-in-turn-lose-locks`, in 15 such pauses.
+Nothing can tell that pause from a frozen gateway within 2 s, so the case now demands that pauses of 0.8 s cost nothing, and that longer ones fail no block of another gateway. `GatewayState.TICKS_UNTIL_LOST` is the dial.
+
+## Checks
+
+The simulation now has three committers. They are paused for up to 2.5 s between deciding and writing, deposed by wrong verdicts without being told, and used by senders that have missed a term. Its 2,000 seeds pass.
+The election itself and the locks are not in it; `CommitterElectionTest` and `faults/feed` cover those on real nodes. Nine planted bugs of the commit were each caught by seed 13, three of them new.
+
+- The new runs found an old bug elsewhere: [a move could forget history](bugs/move-forgets-rows-retired-after-its-reports.md).
+- An independent test found one of mine. A committer that had long been without the catalog failed each epoch within a second, so it never looked stuck, and it gave its own error to other gateways' loads.
+  It now reports itself unfit until its next good read, and such loads are committed by their senders (`CommitVerdict.CatalogMissed`).
+- `faults/feed --editors` passed eight episodes that harm gateways, two workers, the catalog's leader and a move.
+
+## Left: one commit for all loads
+
+A large load, and any load that changes a definition, still commits by itself through `LoadCommitter`, and races the epochs for the head under `CutoverPriority`. No code for the change was written. Reading showed what it takes:
+
+1. The committer needs the whole `WriteSet` as a message: table and object edits, appends, guarded tables, sketches and sequence moves. Today only rows travel.
+2. Three checks run inside the compare-and-set as code of the sender's session: the rights of `Load.checkInCommit`, `SequenceRestarts.validate` and `GivenColumnValues.moveSequences`. Each must become a value.
+3. The sender's receipts must travel with the layout that they were counted by, and its lease must be ended by the committer's transaction. `CommitFence` then has to settle doubts about parts that are already on the workers.
+4. The queries of `RowConflicts` and `UniqueKeyCheck` cannot go, since millions of row ids and keys do not fit the committer's memory, and statements use them too. The verdict `Outdated` would send a large load back to them, and it would still need priority against a feed on its table.
+
+So the change would delete one transport's commit and the loads' claims of priority, but not the second validator. Sending only the loads that add and delete rows would add a third path, and was rejected.
+A cheaper way to the same order is a *turn*: the sender asks the committer to hold its epochs for one compare-and-set. That should be tried first.
+
+## Left: smaller things
+
+- A stalled region costs the loads that are in flight 400 ms once, and again every 5 s if no load touches it. Its gain under a real feed was shown only in `StalledRegionTest`, and the collapse on starved gateways was not run again.
+- A gateway that is cut off from the committer alone deposes it, and the two take turns twice before one does without locks for 30 s. A relay through workers would keep one committer.
+- The catalog's entry and its classes are still named for the keeper (`LockKeeperTerm`).

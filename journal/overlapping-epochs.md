@@ -1,5 +1,7 @@
 # Overlapping epochs
 
+The committer is now elected, and its timers and fallback are gone; see [one committer](one-committer.md).
+
 **Problem.** On [400 machines](four-hundred-machines.md) the feed alone had a median of 0.24 s and a p99 of 1.0 s, against a target of 0.25 s. An epoch took 108 ms, and 240 ms beside queries.
 
 ## Where the time went
