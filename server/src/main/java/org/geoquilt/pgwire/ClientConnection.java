@@ -160,11 +160,6 @@ final class ClientConnection implements AutoCloseable {
   }
 
   private void converse(AccessControl access, Map<String, String> parameters) throws IOException {
-    Optional<String> unfit = whyLeave.get();
-    if (unfit.isPresent()) {
-      throw new SqlException(
-          SqlState.UNAVAILABLE, "this gateway is " + unfit.get(), "Connect to another.", null);
-    }
     try (ProtocolHandler handler =
         new ProtocolHandler(
             services,

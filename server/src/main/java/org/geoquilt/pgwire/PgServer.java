@@ -52,7 +52,7 @@ public final class PgServer implements AutoCloseable {
    * Binds the address, and serves until it is closed. With a front, every client must use TLS.
    *
    * @param whyLeave says without waiting what the gateway is, if clients should go to another. No
-   *     login and no transaction begins meanwhile, and those that have begun go on
+   *     transaction begins meanwhile, and those that have begun go on
    */
   public static PgServer start(
       InetSocketAddress address,
