@@ -1,5 +1,7 @@
 # Joins that do not grow with the shapes over a city
 
+[One path from points to totals](points-to-totals.md) has replaced the group join. The classes of shapes remain.
+
 Part of [a worker within a few times of its roofline](worker-roofline.md).
 
 **Problem.** On [400 machines](four-hundred-machines.md), every wide query waited for about six regions in which a city lies under many burns and reserves.

@@ -1,5 +1,7 @@
 # A worker within a few times of its roofline
 
+[One path from points to totals](points-to-totals.md) has replaced the aggregation by outcome. The selection of rows remains.
+
 ## The problem
 
 Seven queries in ten of Atlas's mix touch every worker, so what one worker spends on one query limits the whole cluster. At cab2c210 that was
