@@ -181,6 +181,7 @@ class PageTest extends PageFixture {
     browser.click("[value=cluster]");
     browser.awaitText("#health", "all replicas healthy");
     browser.awaitText("#loads", "committed");
+    browser.awaitText("#workers", "%");
     awaitOnMap("replicas");
     cluster.kill("worker-3");
     browser.awaitText("#workers", "down");

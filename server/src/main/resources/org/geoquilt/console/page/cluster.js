@@ -72,8 +72,9 @@ function showWorkers(workers, coordinators) {
       number(worker.tiles, count),
       number(worker.bytes, bytes),
       number(worker.cpu_ms, duration),
+      number(worker.utilisation, (share) => [`${Math.round(100 * share)}%`, worker.balancing].filter(Boolean).join(" ")),
     ]));
-  update("workers", table(["name", "state", "weight", "tiles", "stored", "CPU"], rows));
+  update("workers", table(["name", "state", "weight", "tiles", "stored", "CPU", "busy"], rows));
   const up = coordinators.filter((coordinator) => coordinator.state === "up").length;
   const leader = coordinators.find((coordinator) => coordinator.leader === "t")?.name ?? "nobody";
   byId("coordinators").textContent = `placed by ${leader}; ${up} of ${coordinators.length} coordinators up`;
