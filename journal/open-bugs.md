@@ -17,7 +17,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | **Wrong answers** | | |
 | `later-load-moves-feature-ids` | A later load puts features' own ids into `id`, although the first put them into `feature_id`. | Nothing. [Within one load it is mended](bugs/feature-id-is-null-where-a-property-equals-it.md). |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
-| `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, and parts of a tile that are under a unit wide, differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. No fix of the rest was tried. |
+| `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, a vertex of a subdivided polygon with holes, and a tile's rings that cross after rounding differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. |
 | `long-geography-edges-are-inexact` | A distance to a long edge is off by metres, as in PostGIS. | True geodesics [differ from PostGIS in nine tests](bugs/long-geography-edges-are-inexact.md), so it stays. |
 | **Failures** | | |
 | `nested-subquery-fails-after-a-wait` | After a lock wait, an `EXISTS` with a further subquery, or a `MERGE` with a subquery in `ON`, gets 40001 if its row may have lost its partner. PostgreSQL answers. | [It took other rows before](bugs/nested-exists-differs-after-a-wait.md). |
@@ -54,6 +54,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - A sample by `gen_random_uuid()`, or in a subquery that is correlated across two levels, is [still drawn for pairs](bugs/sample-of-a-view-draws-for-pairs.md).
 - By reading, a volatile subquery in a view or policy that `DO UPDATE` reads is [drawn for each chunk](bugs/subquery-is-drawn-for-each-chunk.md).
 - A `regclass` name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one mention of it is read as two types.
+- `ST_ConcaveHull` [differs from PostGIS](bugs/small-shape-differences.md) for 9 of 1,100 random sets.
 - A CSV export writes a main geometry without an SRID like one in 4326.
 
 **Security**
