@@ -49,6 +49,19 @@ A smaller `hot-group` had 36 workers on 16 cores that other work shared, 16 clie
 | queries a second | 3.9, 3.9 | 30, 29 | 49, 64, 65 |
 | CPU of a query on its busiest worker, ms | 103, 130 | 35, 30 | 20, 19, 20 |
 
+The final code and its rival then ran on 18 workers (seed 4417), beside a feed of five small loads a second into the hot region. The machine was heavily overloaded, so trust the CPU times and not the rates.
+Each is one run of 195 s. Every load arrived once, the count of dear pairs stayed the same, and queries had at most 0.03 retries in any window.
+
+| | before | after the first round | after the second |
+|---|---|---|---|
+| moves: CPU on the busiest worker, ms; queries a second; copied | 139 to 153; 10 to 14 | 42 to 49; 32 to 40; 17% | 34; 50; 4% |
+| copies | 133 to 153; 9 to 13 | 41 to 42; 29 to 41; 9% | not timed; 1% |
+| one move, then copies | 142 to 160; 10 to 12 | 41 to 44; 32 to 50; 13% | 35; 57; 1% |
+
+The second round came in the last window of each run, so its figures are partly the first's. With either design, the first round left the giver at about 1.6 times the mean, where the model has 1.1 to 1.3. The cause was not sought.
+
+**The real `hot-group`, with 72 workers, has not been run on the final code.** Its only run is the first failure below. Nor has Atlas's mix been run with these moves, on any number of workers.
+
 ## What failed
 
 1. **The placement by rows undid every move.** In the first run of `hot-group`, 10 queries a second became only 20. The giver was left with almost no rows, no weights could make it look equal, and two seconds later all tiles were placed afresh.
@@ -65,17 +78,17 @@ The 90 s of watching were chosen last. Without them a gross imbalance moved afte
 
 ## The rival: copies that only serve reads
 
-It is kept on the branch `keep/placement-read-copies`, where `GEOQUILT_BALANCE` chooses `moves`, `copies` or `both`.
+It is kept in bbc3d5fd, on the branch `keep/placement-read-copies`, where `GEOQUILT_BALANCE` chooses `moves`, `copies` or `both`.
 
 A tile gets a field `readers`. `Layout.rangesByWorker` includes them, so loads, repairs, checkpoints and garbage collection reach them with no further code. Quorums go by `replicas` alone, and only routing asks for `holderSets`.
 A reader that lacks a change answers *missing* like any worker. It is about 200 lines. `ReadCopiesTest` kills all three mirrors, and sees the readers answer and loads refused.
 
-**In the model, copies win.** A copy is one replica where a move is three, and a shared shard lets routing even out the rest, so the mix needs an eighth of the copying. Only copies can share one hot key, and they change no border.
+**In the model, copies win,** and on real workers they did as well as moves for half the copying. A copy is one replica where a move is three, and a shared shard lets routing even out the rest, so the mix needs an eighth of the copying. Only copies can share one hot key, and they change no border.
 **They were not landed,** since the model leaves out what they cost, and they are unfinished:
 
 - Each shard with readers is a set of its own, so a worker gets more tasks, or tasks whose keys change from query to query. A rollup's key names its rows, so it may never be reused. That is what made [steering](balance.md) dear.
 - A reader has the shard but not its neighbours, so its joins of shapes need rims.
-- A load is acknowledged without its readers. Under a feed, a query may often find one an epoch behind, and pay for a second attempt. That was not measured.
+- A load is acknowledged without its readers. Under a feed, a query may often find one an epoch behind, and pay for a second attempt. At five loads a second that did not show, and Peak has 200.
 - Nothing takes a reader away when its shard cools, any placement by rows drops all readers, and neither the simulation of commits nor `system.tiles` knows them.
 
 **Could they replace the rims?** Not as they are. A reader holds every table at its keys, and a rim only the shapes, which are a small part of the bytes. A strip of whole border tiles is about a third of a region (estimated from 150 tiles, of which 50 lie at the border), points and all.
@@ -96,7 +109,7 @@ The first three want incomplete groups in place of spares: a region keeps its ke
 
 ## What comes next
 
-1. Run Peak on 96 machines for ten minutes. The question is whether the busiest worker comes within 1.25 of the mean, and what the minute after a move costs. Nothing moves in the first 90 s, so the first two minutes will be as before.
+1. Run `hot-group`, and then Peak on 96 machines for ten minutes. The question is whether the busiest worker comes within 1.25 of the mean, and what the minute after a move costs. Nothing moves in the first 90 s, so the first two minutes will be as before.
 2. Time the copies beside a feed. If they hold up, use them for what changes within minutes and for hot keys, and keep moves for what lasts.
 3. Work is CPU time of tasks. A machine whose host takes its cores away looks idle and not slow, and merges and the feed are not counted.
 4. Small batches of shapes are put together again before they probe, so their traces are no finer than 4,096 rows.
