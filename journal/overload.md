@@ -41,3 +41,6 @@ A query is short until it has had eight times the mean, which is about 300 ms he
 
 All rows have the longer express lane. With only four half done, four dear queries shut cheap ones out, so the limit is eight. It costs the median under overload, since cheap wide queries pass less: 296 ms against 207 for Atlas's 40 analysts, and 932 against 204 for variety's.
 No order mends the p99 of all queries, which is the dear ones' own work.
+
+The table is of a simulation, and variety was not timed again on a worker. [Atlas under 600 analysts](routing-by-milliseconds.md#measured) was.
+Whether 200 queries offered to 96 machines now give at least what 150 do is a question that only such a cluster can answer.

@@ -32,3 +32,45 @@ Two things changed. Pieces now follow speeds, so beside two mirrors that look th
 So the test sets `geoquilt.even_shares`, which divides alike in every run. It asks once, with the same limits.
 
 **A wrong first version** judged a further mirror by the work that the query had already planned for it. Where a spare's sets overlap, that left the fitting too little freedom, and the busiest worker had 1.11 times the mean. The gain of a cut now ignores the query's other sets.
+
+## Measured
+
+Twelve workers of one core held scale 0.015, on a quiet machine and a new seed, without writes. The builds ran by turns, each after a restart and 31 s of warming, and each cell is a run of 4 to 12 s.
+The old build is 2addb52e. The new one has this entry's changes and those for [overload](overload.md), which were not timed apart. It also had the two commits below. Three answers of each build were checked, and were right.
+
+| | before | after |
+|---|---|---|
+| 40 analysts, queries a second | 624, 679, 639 | 658, 588, 617 |
+| 600 analysts, queries a second | 518, 581, 569 | 636, 641, 673 |
+| their p99, s | 2.02, 1.64, 1.66 | 1.40, 1.35, 1.41 |
+| their median, s | 0.80, 0.67, 0.46 | 1.09, 1.09, 1.09 |
+| their slowest window, s | 1.30, 0.44, 1.39 | 0.24, 0.19, 0.17 |
+| 250 a second, p99 of wide queries, ms | 51, 55, 45 | 47, 51, 70 |
+| the same, while one worker shares its core with two busy loops | 56, 47, 85 | 49, 60, 60 |
+| one analyst, p99, ms | 71, 68, 59 | 28, 30, 27 |
+| one analyst, CPU a query, ms | 22, 20, 24 | 18, 17, 19 |
+| one analyst, busiest worker over the mean | 1.32, 1.26, 1.42 | 1.51, 1.68, 1.30 |
+
+So 600 analysts get what 40 get, where they used to get 83 to 89% of it. Forty analysts gain nothing, and may lose 3%. One slow worker among twelve was avoided as well before. A cold worker's return and a hot region were not timed.
+
+## Kept, and to be merged next
+
+89c3ee24 ends two commits that came too late to be merged. Only the unit tests of routing and health, and the runs above, have tried them.
+
+- **Cuts stay put.** Today's pieces follow every flicker of a handicap or a backlog, and a rollup is kept for one range of rows, so the rollups at a moving cut cannot be used again. That is from reading, and was not timed. There, pieces follow speeds only in steps of two.
+- **A machine's slowness counts at any degree.** Today a core that is shared counts only beyond three times the median, and below that only through its backlog.
+
+## Workers of many cores
+
+The same 18 cores held scale 0.027, with 40 analysts and no writes. Each row is one run of f2506047 with the first version of this routing, in three spells after the load.
+
+| | tasks' CPU a query, ms: the first 25 s, the next 20, the last 15 | whole processes, last | queries a second, last |
+|---|---|--:|--:|
+| 18 workers of one core and 2 GiB | 34, 21, 20 | 25 | 657 |
+| 3 of six cores and 2 GiB | 33, 25, 24 | 25 | 686 |
+| 3 of six cores and 12 GiB | 665, 58, 48 | 53 | 323 |
+
+**Many cores are not dearer as such.** No lock of the scheduler, the buffer pool or the cache stood out in the profiles. With 2 GiB, six times the rows seem not to fit: 5% of the samples searched trees, against none on the small workers, and `land_use` cost 73 ms against 7.
+With 12 GiB, a minute after the load, over 14% of the samples still built rollups, and the worker was still merging. Why it began twenty times slower is **not known**. It was also the first run on a fresh virtual machine, whose memory is dear to touch.
+One suspect is that `Amortized` lets other tasks pay for, and begin, a value that one is building; a guard against that was written, and not timed at this size. Repeat that row first, with a profile of its first 25 s.
+The task for each idle core and a worker of 24 cores were not timed.
