@@ -7,13 +7,15 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md), [piles of patches](piles-of-patches.md), [the default suite](default-suite.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md),
-  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md), [after a move](after-a-move.md), [overlapping epochs](overlapping-epochs.md).
+  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md), [after a move](after-a-move.md), [overlapping epochs](overlapping-epochs.md), [measured work](measured-work.md), [routing by milliseconds](routing-by-milliseconds.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
-  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [the group join](group-join.md), [the Vector API](vector-api.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md).
+  [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [the group join](group-join.md), [the Vector API](vector-api.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md),
+  [from points to totals](points-to-totals.md), [crossings](crossings.md), [kept functions](kept-functions.md).
 - **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
-  [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md).
+  [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md),
+  [overload](overload.md), [the dress rehearsal](dress-rehearsal.md), [the ahead-of-time cache](ahead-of-time-cache.md), [staggered merges](staggered-merges.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md), [spellings of joins](spellings-of-joins.md).
@@ -21,13 +23,13 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md),
   [the namespace](namespace.md), [sequences](sequences.md), [keys and conflicts](keys-and-conflicts.md), [counters](counters.md), [moves and clones](clones.md), [versioned segments](versioned-segments.md),
   [group commit](group-commit.md), [producers](producers.md), [the index of ids](key-index.md), [upserts](upserts.md), [a bulk load's profile](load-profile.md),
-  [parallel COPY](parallel-copy.md), [row locks](row-locks.md), [history](history.md), [added columns](added-columns.md).
+  [parallel COPY](parallel-copy.md), [row locks](row-locks.md), [history](history.md), [added columns](added-columns.md), [one committer](one-committer.md), [half-alive gateways](half-alive-gateways.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md) and [their values](files-keep-their-values.md), [the COMMIT of a failed block](commit-of-a-failed-block.md), [the console](console.md),
-  [files as they come](files-as-they-come.md), [moving in and out](moving-in-and-out.md), [tiles and functions](tiles-and-functions.md).
+  [files as they come](files-as-they-come.md), [moving in and out](moving-in-and-out.md), [tiles and functions](tiles-and-functions.md), [the order of shards](order-of-shards.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [rights](rights.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
 - **Faults of release 0.3's design:** [rights of one moment](rights-of-one-moment.md), [conflicts of definitions](definition-conflicts.md), [deleting on recorded facts](deleting-on-recorded-facts.md),
   [lock queues](lock-queues.md), [putting objects back](putting-objects-back.md), [whole replicas](whole-replicas.md), [ids of columns](column-ids.md), [columns of policies](columns-of-policies.md),
   [references to roles](references-to-roles.md), [table locks](table-locks.md), [isolation specs](isolation-specs.md), [what the fixes cost](cost-of-the-fixes.md); the verdicts [before those fixes](verdicts-before-the-fixes.md), [after the first](verdicts-after-the-first-fixes.md), [after the redesigns](verdicts-after-the-redesigns.md), [of every promise](verdicts-of-every-promise.md) and [after the last fixes](verdicts-after-the-last-fixes.md);
   the leads on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md); [contradictions](contradictions.md), [PostgreSQL's suite](regress-before-release-0.4.md), and the [bugs that are open](open-bugs.md).
 - **Past runs:** [release 0.1](benchmarks-of-release-0.1.md), [many machines](scale-of-earlier-releases.md), [hard cases](hard-case-runs.md), [isolation](isolation-runs.md), [outside suites](conformance-runs.md).
-- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md) and on [history and borders](attack-on-history-and-borders.md).
+- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).

@@ -75,6 +75,7 @@ The second round came in the last window of each run, so its figures are partly 
 
 The 90 s of watching were chosen last. Without them a gross imbalance moved after about 15 s, so one dear statement could have moved a fifth of all rows.
 `hot-group` had a say too: it takes its baseline between seconds 45 and 75, and would count an earlier cure as no gain.
+That is no reason for a user, who waits those 90 s at a hot region. The delay is still to be chosen by Peak, and if a shorter one wins, that check needs a twin that takes its baseline with `follow_work` off.
 
 ## The rival: copies that only serve reads
 

@@ -44,6 +44,8 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 - A producer that commits between a restore's last check and its commit [keeps its number](bugs/restore-keeps-later-labels.md).
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
+- By reading, a move [drops history](bugs/move-forgets-rows-retired-after-its-reports.md) at keys whose replicas all miss one report, if no live table has rows there.
+- By reading, a load that commits in the second before a forced recovery is recorded [may have read lost commits](bugs/catalog-outage-ends-every-session.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
 - A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
 
@@ -68,12 +70,18 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - `COPY TO` and `CREATE TABLE AS` now sort, and so [can run out of memory](bugs/dump-of-large-rows-runs-out-of-memory.md) where release 0.3 did not (`sorted-copy-runs-out-of-memory`). With a few rows of 10 MB, 3 of about 60 got 53200 on heaps of 512 MiB. So did 17 of 100 large copies at once, on 1 GiB.
 - A worker cannot compute with, sort or merge a value that does not fit its heap (53200). Such a value can be selected, backed up and restored.
 - `FETCH` gives 0A000 for the portal of a change, and `CLOSE ALL` closes no portal. A path such as `host:folder`, without a slash, counts as local.
-- A nearest search with `OFFSET` beside a selective equality is [twenty times slower than in release 0.4](attack-on-the-searched-joins.md).
 - Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
 - A policy in a backup that 0.3 wrote is restored closed beside a later overload. `restore --snapshot` closes all tables if any role, owner or policy has changed since the snapshot.
 - A dead gateway's shuffle files stay for five minutes.
 - The promise that 58000 names a tile has been narrowed to roles that may see tiles, because the name can tell where hidden rows lie.
 - Four [contradictions between pages](contradictions.md) are open.
+
+## Slower than release 0.4
+
+- Atlas's mix [costs a worker about a sixth more](points-to-totals.md#the-whole-by-turns), mostly in `viewport` and under a city's overlapping shapes.
+- Joins by distance [cost 11 to 18% more](kept-functions.md), and the cause is unknown.
+- A nearest search with `OFFSET` beside a selective equality is [twenty times slower](attack-on-the-searched-joins.md).
+- Under a crawling leader of ZooKeeper on a starved machine, the committer [changed three times](half-alive-gateways.md), and writes waited 12 s where they had waited 5.
 
 ## Debts
 

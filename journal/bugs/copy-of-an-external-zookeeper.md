@@ -11,7 +11,7 @@ Recording the connect string lost, since one ensemble has many names.
 
 A gateway that is started alone needs no coordinator to write to the workers, so it asks too, before it serves anybody. It cannot tell who runs its ZooKeeper, and so always asks.
 
-**Test.** `testCopyOfAnExternalZooKeeperIsRefused` and `testLoneGatewayRefusesACopyOfAnExternalZooKeeper` of `CopiedClusterTest` failed without their fixes.
+**Test.** `CopiedClusterTest.testCopyOfAnExternalZooKeeperIsRefused` failed without its fix. `testLoneGatewayRefusesACopyOfAnExternalZooKeeper` was not run without its own.
 
 **Left.** The challenge proves nothing if no worker can be reached at that start. A worker that has restarted since the copy refuses the copy's nodes by itself (`CallerFence`).
 
