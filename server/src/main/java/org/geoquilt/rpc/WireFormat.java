@@ -34,7 +34,7 @@ final class WireFormat {
    * Raise it when two releases must not work together though their records have the same shape:
    * when a key, a hash or a function's result changes.
    */
-  private static final int PROTOCOL = 5;
+  private static final int PROTOCOL = 6;
 
   /** Shared by all the process's connections: one daemon thread for every eight processors. */
   static final EventLoopGroup EVENT_LOOPS =
