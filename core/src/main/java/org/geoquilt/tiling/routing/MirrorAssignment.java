@@ -32,6 +32,7 @@ final class MirrorAssignment {
   /** Estimates are too rough for a smaller gain. A cold mirror, say, is slow to begin any piece. */
   private static final double LEAST_GAIN = 1.0 / 8;
 
+  private static final double HANDICAP_STEP = 1.5;
   private static final int FITTING_ROUNDS = 8;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
@@ -57,6 +58,15 @@ final class MirrorAssignment {
     void take(KeyRanges more, TaskEstimate cost) {
       keys = task == null ? more : keys.union(more);
       task = task == null ? cost : task.and(cost);
+    }
+
+    /**
+     * Workers keep totals for the ranges that they are asked for, so cuts must not move with every
+     * flicker of a handicap or a backlog.
+     */
+    double roughHandicap() {
+      return Math.pow(
+          HANDICAP_STEP, Math.rint(Math.log(load.handicap()) / Math.log(HANDICAP_STEP)));
     }
 
     /**
@@ -237,7 +247,7 @@ final class MirrorAssignment {
             mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
       }
       for (Mirror mirror : mirrors.values()) {
-        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.load.finishOf(mirror.fittedMillis) : 1;
+        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.fittedMillis * mirror.roughHandicap() : 1;
       }
     }
   }

@@ -143,10 +143,17 @@ class ReplicaSelectorTest {
   @Test
   void testPiecesFollowTheSpeedsOfMirrors() {
     Map<String, TaskEstimate> tasks =
-        divideAll(worker -> new ReplicaLoad(0, worker.equals("w0") ? 1 : 3, 0)).estimates();
+        divideAll(worker -> new ReplicaLoad(0, worker.equals("w0") ? 1 : 2.25, 0)).estimates();
     assertThat(tasks).hasSize(15);
-    assertThat(tasks.get("w0").shares()).isBetween(1.85, 1.95);
-    assertThat(tasks.get("w1").shares()).isBetween(0.65, 0.75);
+    assertThat(tasks.get("w0").shares()).isBetween(1.65, 1.75);
+    assertThat(tasks.get("w1").shares()).isBetween(0.75, 0.85);
+  }
+
+  @Test
+  void testSmallDifferencesDoNotMoveTheCuts() {
+    Division flickering =
+        divideAll(worker -> worker.equals("w1") ? new ReplicaLoad(9, 1.1, 0) : ReplicaLoad.IDLE);
+    assertThat(flickering.shares()).isEqualTo(divideAll(_ -> ReplicaLoad.IDLE).shares());
   }
 
   @Test
