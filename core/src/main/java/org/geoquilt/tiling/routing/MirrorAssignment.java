@@ -32,7 +32,6 @@ final class MirrorAssignment {
   /** Estimates are too rough for a smaller gain. A cold mirror, say, is slow to begin any piece. */
   private static final double LEAST_GAIN = 1.0 / 8;
 
-  private static final double HANDICAP_STEP = 1.5;
   private static final int FITTING_ROUNDS = 8;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
@@ -50,6 +49,13 @@ final class MirrorAssignment {
 
     double fittedMillis;
 
+    /**
+     * How many times slower it is than the best of its mirrors, rounded down to a power of two.
+     * Workers keep totals for the ranges that they are asked for, so cuts must not move with every
+     * flicker of a handicap or a backlog.
+     */
+    long roughHandicap = 1;
+
     Mirror(String name, ReplicaLoad load) {
       this.name = name;
       this.load = load;
@@ -58,15 +64,6 @@ final class MirrorAssignment {
     void take(KeyRanges more, TaskEstimate cost) {
       keys = task == null ? more : keys.union(more);
       task = task == null ? cost : task.and(cost);
-    }
-
-    /**
-     * Workers keep totals for the ranges that they are asked for, so cuts must not move with every
-     * flicker of a handicap or a backlog.
-     */
-    double roughHandicap() {
-      return Math.pow(
-          HANDICAP_STEP, Math.rint(Math.log(load.handicap()) / Math.log(HANDICAP_STEP)));
     }
 
     /**
@@ -238,6 +235,13 @@ final class MirrorAssignment {
 
   /** Iterative proportional fitting: a worker that would finish later takes less of each set. */
   private void fitAppetites(List<Work> toCut) {
+    for (Work each : toCut) {
+      double best = each.mirrors.stream().mapToDouble(one -> one.load.handicap()).min().orElseThrow();
+      for (Mirror mirror : each.mirrors) {
+        long rough = Long.highestOneBit((long) (mirror.load.handicap() / best));
+        mirror.roughHandicap = Math.max(mirror.roughHandicap, rough);
+      }
+    }
     for (int round = 0; round < FITTING_ROUNDS && !toCut.isEmpty(); round++) {
       mirrors
           .values()
@@ -247,7 +251,7 @@ final class MirrorAssignment {
             mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
       }
       for (Mirror mirror : mirrors.values()) {
-        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.fittedMillis * mirror.roughHandicap() : 1;
+        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.fittedMillis * mirror.roughHandicap : 1;
       }
     }
   }

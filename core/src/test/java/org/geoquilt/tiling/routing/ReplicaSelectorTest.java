@@ -143,16 +143,16 @@ class ReplicaSelectorTest {
   @Test
   void testPiecesFollowTheSpeedsOfMirrors() {
     Map<String, TaskEstimate> tasks =
-        divideAll(worker -> new ReplicaLoad(0, worker.equals("w0") ? 1 : 2.25, 0)).estimates();
+        divideAll(worker -> new ReplicaLoad(0, worker.equals("w0") ? 1 : 3, 0)).estimates();
     assertThat(tasks).hasSize(15);
-    assertThat(tasks.get("w0").shares()).isBetween(1.65, 1.75);
-    assertThat(tasks.get("w1").shares()).isBetween(0.75, 0.85);
+    assertThat(tasks.get("w0").shares()).isBetween(1.55, 1.65);
+    assertThat(tasks.get("w1").shares()).isBetween(0.8, 0.9);
   }
 
   @Test
   void testSmallDifferencesDoNotMoveTheCuts() {
     Division flickering =
-        divideAll(worker -> worker.equals("w1") ? new ReplicaLoad(9, 1.1, 0) : ReplicaLoad.IDLE);
+        divideAll(worker -> worker.equals("w1") ? new ReplicaLoad(9, 1.5, 0) : ReplicaLoad.IDLE);
     assertThat(flickering.shares()).isEqualTo(divideAll(_ -> ReplicaLoad.IDLE).shares());
   }
 

@@ -13,12 +13,11 @@ import java.util.stream.DoubleStream;
  * equally slow none lags, so hedging adds no load at peak.
  *
  * @param usable those that are alive and not suspect
- * @param lagging for the usable ones that are far slower or colder than the median, how many times
- *     slower their cores are
+ * @param lagging the usable ones that are far slower or colder than the median
  * @param isolated the usable ones that cannot reach several other usable ones, or that a gateway
  *     cannot reach
  */
-public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set<String> isolated) {
+public record ClusterHealth(Set<String> usable, Set<String> lagging, Set<String> isolated) {
   /** A worker gets round one dead link by itself, and the far end of that link reports it too. */
   private static final int DEAD_LINKS = 2;
 
@@ -41,14 +40,12 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set
                     DoubleStream.generate(assumed::slowness).limit(others)));
     double medianCold =
         loads.isEmpty() ? 0 : median(loads.values().stream().mapToDouble(WorkerLoad::coldNanos));
-    Map<String, Double> lagging = new HashMap<>();
+    Set<String> lagging = new HashSet<>();
     Set<String> isolated = new HashSet<>();
     loads.forEach(
         (worker, load) -> {
-          if (load.slowness() > LAGGING_FACTOR * median) {
-            lagging.put(worker, load.slowness() / median);
-          } else if (load.coldNanos() > medianCold + MUCH_COLDER_NANOS) {
-            lagging.put(worker, 1.0);
+          if (load.slowness() > LAGGING_FACTOR * median || load.coldNanos() > medianCold + MUCH_COLDER_NANOS) {
+            lagging.add(worker);
           }
           if (Sets.intersection(load.unreached(), usable).size() >= DEAD_LINKS) {
             isolated.add(worker);
@@ -70,6 +67,6 @@ public record ClusterHealth(Set<String> usable, Map<String, Double> lagging, Set
   }
 
   public boolean isHealthy(String worker) {
-    return usable.contains(worker) && !lagging.containsKey(worker) && !isolated.contains(worker);
+    return usable.contains(worker) && !lagging.contains(worker) && !isolated.contains(worker);
   }
 }

@@ -98,7 +98,7 @@ public final class PeerMonitor {
         watch(worker);
       }
       double slowness =
-          health.isolated().contains(worker) ? SHUNNED : health.lagging().getOrDefault(worker, 1.0);
+          health.isolated().contains(worker) ? SHUNNED : peer.load(now).map(WorkerLoad::slowness).orElse(1.0);
       // The clock stands in for the measured pace of a cold worker, which has done few tasks.
       double pace = peer.queue.pace(now);
       long coldNanos = peer.coldNanos(now);
@@ -197,7 +197,7 @@ public final class PeerMonitor {
     Set<String> usable = suspects.isEmpty() ? live : Sets.difference(live, suspects);
     ClusterHealth health = ClusterHealth.of(usable, news, assumed.get());
     suspects.forEach(this::watch);
-    health.lagging().keySet().forEach(this::watch);
+    health.lagging().forEach(this::watch);
     health.isolated().forEach(this::watch);
     lastDenounced.values().removeIf(then -> now - then > HEARSAY_NANOS);
     Set<String> unreached = new HashSet<>(Sets.difference(peers.keySet(), live));

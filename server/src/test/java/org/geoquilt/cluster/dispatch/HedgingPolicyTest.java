@@ -13,7 +13,7 @@ class HedgingPolicyTest {
 
   private static HedgingPolicy awaiting(int awaited, int completed) {
     return new HedgingPolicy(
-        new ClusterHealth(Set.of("well"), Map.of(), Set.of()), awaited, false, completed, SECOND);
+        new ClusterHealth(Set.of("well"), Set.of(), Set.of()), awaited, false, completed, SECOND);
   }
 
   @Test

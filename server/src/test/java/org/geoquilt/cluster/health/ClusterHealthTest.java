@@ -32,14 +32,14 @@ class ClusterHealthTest {
                 "c", usual,
                 "backlogged", new WorkerLoad(25, 1),
                 "slow", new WorkerLoad(10, 10)));
-    assertThat(health.lagging()).isEqualTo(Map.of("slow", 10.0));
+    assertThat(health.lagging()).containsExactly("slow");
   }
 
   @Test
   void thoseWithoutNewsSetTheStandardWhenTheyAreMost() {
     Map<String, WorkerLoad> news = Map.of("a", new WorkerLoad(0, 10));
     Set<String> usable = Set.of("a", "b", "c");
-    assertThat(ClusterHealth.of(usable, news, WorkerLoad.NONE).lagging()).containsOnlyKeys("a");
+    assertThat(ClusterHealth.of(usable, news, WorkerLoad.NONE).lagging()).containsExactly("a");
     assertThat(ClusterHealth.of(usable, news, new WorkerLoad(0, 10)).lagging()).isEmpty();
   }
 
