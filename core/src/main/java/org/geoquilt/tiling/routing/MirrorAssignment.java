@@ -49,6 +49,13 @@ final class MirrorAssignment {
 
     double fittedMillis;
 
+    /**
+     * How many times slower it is than the best of its mirrors, rounded down to a power of two.
+     * Workers keep totals for the ranges that they are asked for, so cuts must not move with every
+     * flicker of a handicap or a backlog.
+     */
+    long roughHandicap = 1;
+
     Mirror(String name, ReplicaLoad load) {
       this.name = name;
       this.load = load;
@@ -228,6 +235,13 @@ final class MirrorAssignment {
 
   /** Iterative proportional fitting: a worker that would finish later takes less of each set. */
   private void fitAppetites(List<Work> toCut) {
+    for (Work each : toCut) {
+      double best = each.mirrors.stream().mapToDouble(one -> one.load.handicap()).min().orElseThrow();
+      for (Mirror mirror : each.mirrors) {
+        long rough = Long.highestOneBit((long) (mirror.load.handicap() / best));
+        mirror.roughHandicap = Math.max(mirror.roughHandicap, rough);
+      }
+    }
     for (int round = 0; round < FITTING_ROUNDS && !toCut.isEmpty(); round++) {
       mirrors
           .values()
@@ -237,7 +251,7 @@ final class MirrorAssignment {
             mirror -> mirror.fittedMillis += each.millis() * each.fractionFor(mirror));
       }
       for (Mirror mirror : mirrors.values()) {
-        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.load.finishOf(mirror.fittedMillis) : 1;
+        mirror.appetite /= mirror.fittedMillis > 0 ? mirror.fittedMillis * mirror.roughHandicap : 1;
       }
     }
   }
