@@ -53,12 +53,12 @@ The old build is 2addb52e. The new one has this entry's changes and those for [o
 
 So 600 analysts get what 40 get, where they used to get 83 to 89% of it. Forty analysts gain nothing, and may lose 3%. One slow worker among twelve was avoided as well before. A cold worker's return and a hot region were not timed.
 
-## Kept, and to be merged next
+## Steady cuts
 
-89c3ee24 ends two commits that came too late to be merged. Only the unit tests of routing and health, and the runs above, have tried them.
+89c3ee24 ends two commits that keep the cuts steady. They were merged last, and only the unit tests of routing and health, and the runs above, have tried them.
 
-- **Cuts stay put.** Today's pieces follow every flicker of a handicap or a backlog, and a rollup is kept for one range of rows, so the rollups at a moving cut cannot be used again. That is from reading, and was not timed. There, pieces follow speeds only in steps of two.
-- **A machine's slowness counts at any degree.** Today a core that is shared counts only beyond three times the median, and below that only through its backlog.
+- **Cuts stay put.** Pieces first followed every flicker of a handicap or a backlog, and a rollup is kept for one range of rows, so the rollups at a moving cut could not be used again. That is from reading, and was not timed. Pieces now follow speeds only in steps of two.
+- **A machine's slowness counts at any degree.** A core that is shared used to count only beyond three times the median, and below that only through its backlog.
 
 ## Workers of many cores
 

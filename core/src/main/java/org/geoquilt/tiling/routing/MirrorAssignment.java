@@ -236,7 +236,8 @@ final class MirrorAssignment {
   /** Iterative proportional fitting: a worker that would finish later takes less of each set. */
   private void fitAppetites(List<Work> toCut) {
     for (Work each : toCut) {
-      double best = each.mirrors.stream().mapToDouble(one -> one.load.handicap()).min().orElseThrow();
+      double best =
+          each.mirrors.stream().mapToDouble(one -> one.load.handicap()).min().orElseThrow();
       for (Mirror mirror : each.mirrors) {
         long rough = Long.highestOneBit((long) (mirror.load.handicap() / best));
         mirror.roughHandicap = Math.max(mirror.roughHandicap, rough);

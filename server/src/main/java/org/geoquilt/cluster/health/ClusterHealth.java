@@ -2,7 +2,6 @@ package org.geoquilt.cluster.health;
 
 import com.google.common.collect.Sets;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +43,8 @@ public record ClusterHealth(Set<String> usable, Set<String> lagging, Set<String>
     Set<String> isolated = new HashSet<>();
     loads.forEach(
         (worker, load) -> {
-          if (load.slowness() > LAGGING_FACTOR * median || load.coldNanos() > medianCold + MUCH_COLDER_NANOS) {
+          if (load.slowness() > LAGGING_FACTOR * median
+              || load.coldNanos() > medianCold + MUCH_COLDER_NANOS) {
             lagging.add(worker);
           }
           if (Sets.intersection(load.unreached(), usable).size() >= DEAD_LINKS) {

@@ -98,7 +98,9 @@ public final class PeerMonitor {
         watch(worker);
       }
       double slowness =
-          health.isolated().contains(worker) ? SHUNNED : peer.load(now).map(WorkerLoad::slowness).orElse(1.0);
+          health.isolated().contains(worker)
+              ? SHUNNED
+              : peer.load(now).map(WorkerLoad::slowness).orElse(1.0);
       // The clock stands in for the measured pace of a cold worker, which has done few tasks.
       double pace = peer.queue.pace(now);
       long coldNanos = peer.coldNanos(now);

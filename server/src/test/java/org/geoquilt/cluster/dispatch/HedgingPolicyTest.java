@@ -3,7 +3,6 @@ package org.geoquilt.cluster.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import org.geoquilt.cluster.health.ClusterHealth;
 import org.junit.jupiter.api.Test;
