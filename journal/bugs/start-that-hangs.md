@@ -16,3 +16,6 @@ or no virtual thread has run, the node prints all threads and exits with 1. Wait
 **Cost.** A start that one call to a disk holds up for a minute now ends, and must be made again.
 
 **Attacked.** Someone who did not write the watchdog left a coordinator, a worker and a gateway waiting for the others for about 90 s: none was taken for stuck, and all then started.
+
+**Tried again at release 0.5.** The guessed mechanism is real on JDK 25.0.3, in a program of ten lines. One virtual thread holds a `ReentrantLock` and parks. A second wants that lock in a static initialiser, and a third waits for that class.
+With two carriers the first never runs again, and with three the program ends. It has still not been seen in Geoquilt. To make it likelier, three coordinators were started together 52 times with one carrier each, where two threads would do, on two busy cores. All 156 served.
