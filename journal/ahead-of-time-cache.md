@@ -1,7 +1,7 @@
 # The ahead-of-time cache, and the collector's triggers
 
 **Problem.** After a restart of everything the first answer came after 14 s, and the target is 10. An [earlier trial](warm-starts.md#the-jdks-ahead-of-time-cache) of JDK 25's cache reached 9.4 s, but had been trained on the measured traffic, which no build can do.
-The [miniature cluster](dress-rehearsal.md) is a training run that needs no data. With a real coordinator beside it (`AotTraining`), one cache of 110 MB serves every kind of node and every collector.
+The [miniature cluster](dress-rehearsal.md) is a training run that needs no data. With a real coordinator beside it (`AotTraining`), one cache of about 120 MB serves every kind of node and every collector.
 
 ## What it gains
 
@@ -13,13 +13,16 @@ One coordinator, gateway and worker were killed and started by `up` on two cores
 | no cache | 10.7 to 11.6 | 5.3 to 6.0 | 6.4 to 7.3 | 4.7 to 4.8 | 590 to 605 |
 | the cache | 7.8 to 9.2 | 4.2 to 4.5 | 3.9 to 4.8 | 3.1 to 4.0 | 571 to 574 |
 
-Even with a cache of only two rounds, the rehearsal's first round ended after 17 s of CPU in place of 27, and its fifteenth after 47 in place of 64. Together the two [give the best first minute](dress-rehearsal.md#what-it-gains).
+In the outage `restart-of-all`, eleven nodes share six quiet cores. Its first answer came after 16.1 and 16.2 s at c0a533c3, after 15.3 s with the new code and no cache, and after **9.4 and 11.0 s** with the cache.
+So the target of 10 s was met once in two. The clients had run for 5 s before the kill, and the rate afterwards was not recorded. In the slower run, three sampled nodes served about 3.5 s after their first line of log, so much of the wait is the first cold queries.
+
+Even with a cache of only two rounds, the rehearsal's first round ended after 17 s of CPU in place of 27, and its fifteenth after 47 in place of 64. Its effect on [the first minute](dress-rehearsal.md#what-it-gains) is unsettled: better on one worker, and worse in two runs on three.
 Of a start's remaining 3 to 4.5 s, the compilers take about half, the main thread 0.9 s, and TLS to ZooKeeper up to 0.9. Turning the profiles off (`-XX:-AOTReplayTraining`) did not shorten the start.
 The launcher's JVM that prints the options takes 0.4 s, and 0.6 s with the cache, so it does without.
 
 ## Who makes it
 
-Making it took 87 s and 131 s of CPU on two shared cores.
+Making it took 87 s and 131 s of CPU on two shared cores, and 42 s on a large quiet machine.
 
 | option | |
 |---|---|
@@ -32,7 +35,7 @@ The launcher names the file by the jars and the JDK, and a new cache deletes the
 
 ## It must never stop a node
 
-- The JVM refuses a cache of other jars or options by itself, and goes on. It checks the contents only with `-XX:+VerifySharedSpaces`. `AotCacheTest` starts JVMs from caches that are cut short, overwritten and deleted.
+- The JVM refuses a cache of other jars or options by itself, and goes on. It checks the contents only with `-XX:+VerifySharedSpaces`. `AotCacheTest` starts JVMs from caches that are cut short, overwritten and deleted. A real worker also started from the real cache with a page of noise in each of four places.
 - JDK 25.0.3 also stores machine code for call adapters, and warned that one did not match its name. That code suits only the processor that made it, so it is left out.
 - The JVM will not start with both this cache and an archive of classes. So `DenseWorkers` drops it, and whoever adds `-Xshare` or `-XX:SharedArchiveFile` by hand must empty `GEOQUILT_CACHE`.
 

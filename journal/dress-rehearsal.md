@@ -33,6 +33,35 @@ At twice those rates, f2506047 answered 23 a second and the rehearsal 63, and bo
 In the last row's 30 s the worker still made 448 optimising compilations and 155 deoptimisations, against 996 and 220 [after the old warm-up](warm-starts.md#rehearsing) under other traffic. Its compilers took 4.2 s, mostly for pre-aggregation and postings.
 Those need segments of 16,384 rows and more, so the points were then raised to 100,000. Hardly any of the gateway's classes was new to its compiler, except those of ZooKeeper's client and of logging in. Each round now logs in.
 
+The finished rehearsal, with the cache of `geoquilt prepare`, was then timed in the same way, twice by turns with new traffic. Three answers of each run and all writes were checked.
+
+| | p99, s: `viewport` | other queries | feed | correction |
+|---|--:|--:|--:|--:|
+| f2506047 | 10.8, 12.9 | 12.0, 15.4 | 25.8, 29.2 | 24.3, 28.7 |
+| now | 0.14, 0.20 | 0.95, 0.86 | 0.52, 0.80 | 0.73, 0.72 |
+
+### Straight after a bulk load, the target is still missed
+
+This is `bench/peak`'s first phase, with three one-core workers at a share of 0.0015, five more cores for all else, and 150 queries a second. The four clusters ran side by side on a quiet machine of 32 cores.
+Each figure is one run, with 20 answers and all writes checked. "Before" is c0a533c3. In the middle rows the load began once the rehearsal had ended, which took 47 to 73 s.
+
+| with 30 loads a second | the bulk load, s | p99, s: `viewport` | other queries | feed | workers' cores |
+|---|--:|--:|--:|--:|--:|
+| allowed | | 0.2 | 2 | 0.5 | |
+| before | 68 | 4.4 | 6.7 | 10.1 | 2.8 |
+| rehearsed at the start | 43 | 0.23 | 3.2 | 0.87 | 1.9 |
+| that, with the cache | 47 | 0.54 | 5.2 | 0.43 | 2.2 |
+| rehearsed during the load, with the cache, as under `up` | 81 | 0.84 | 5.5 | 1.4 | 2.3 |
+| **with 150 loads a second**, which saturate the workers | | | | | |
+| before, which stored only 27 loads a second | 71 | 6.1 | 8.5 | unanswered | 2.8 |
+| rehearsed at the start | 46 | 1.2 | 6.0 | 3.0 | 2.8 |
+| that, with the cache | 45 | 3.1 | 7.8 | 4.1 | 3.0 |
+| rehearsed during the load, with the cache | 88 | 6.3 | 9.9 | 2.6 | 3.0 |
+
+A rehearsal at the start shortens the load by a third. One during the load lengthens it by a fifth on so few cores, and does not finish on the workers.
+The wide queries' 3 to 5 s were not profiled. The likely causes are what the first queries derive (rims, rollups and the indexes of subjoins), and the first minute's compiling of paths that only large segments take.
+**In both sets the queries were slower with the cache than without**, though on one worker they were faster. Perhaps its profiles, from small tables, make worse code. Time `-XX:-AOTReplayTraining` by turns before anything else.
+
 ## What it costs
 
 With the cache, a worker had used 55 s of CPU when its rehearsal ended. It kept no thread and about 44 MiB of heap, and its resident size had grown from 260 to 510 MB, most of which is heap that it would soon touch anyway.
