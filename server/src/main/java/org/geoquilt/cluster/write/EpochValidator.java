@@ -92,7 +92,7 @@ final class EpochValidator {
         continue;
       }
       List<Claim> claims = claims(load, head);
-      if (claims.stream().noneMatch(taken::contains)) {
+      if (Stream.concat(claims.stream(), comparedRows(load)).noneMatch(taken::contains)) {
         taken.addAll(claims);
         decision.admitted().add(load);
       }
@@ -186,6 +186,15 @@ final class EpochValidator {
       }
     }
     return claims;
+  }
+
+  /**
+   * Returns the rows that no load before this one may change. A later load may, and many may
+   * compare one row, so these are not taken.
+   */
+  private static Stream<Claim> comparedRows(SmallLoad load) {
+    return load.reads().stream()
+        .flatMap(rows -> Arrays.stream(rows.ids()).mapToObj(id -> new RowClaim(rows.table(), id)));
   }
 
   private static long[] keyHashes(SmallLoad.Edit edit, Table table) {

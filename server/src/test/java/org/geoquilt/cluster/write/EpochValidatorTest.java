@@ -60,4 +60,36 @@ class EpochValidatorTest {
 
     assertThat(decision.rejected().values()).containsExactly(new CommitVerdict.Outdated());
   }
+
+  private SmallLoad comparingAndDeleting(Table table, long compared, long deleted) {
+    return new SmallLoad(
+        catalog.fence().newTicket(),
+        LoadRequest.UNLABELLED,
+        List.of(deletion(table, deleted)),
+        List.of(),
+        List.of(new ReadSet.Rows(table.id(), new long[] {compared}, table.deletions())),
+        0);
+  }
+
+  /** Locks keep such loads apart, unless a gateway has lost them. No order explains them both. */
+  @Test
+  void testLoadsThatEachChangeWhatTheOtherComparedShareNoEpoch() {
+    catalog.create();
+    Table table = afterDeletion(new Table(7, "t", List.of(), List.of()), 1, 0);
+    SmallLoad first = comparingAndDeleting(table, 100, 200);
+    SmallLoad second = comparingAndDeleting(table, 200, 100);
+    SmallLoad alike = comparingAndDeleting(table, 100, 300);
+
+    EpochValidator.Decision decision =
+        new EpochValidator()
+            .decide(
+                List.of(first, second, alike),
+                List.of(),
+                new Snapshot(1, List.of(table), Layout.UNPLACED),
+                first.ticket().token(),
+                catalog.loadRecords().lookUp(List.of()));
+
+    assertThat(decision.admitted()).containsExactly(first, alike);
+    assertThat(decision.rejected()).isEmpty();
+  }
 }
