@@ -36,7 +36,7 @@ The floor is about 2.4 s, since the script's balancer waits 1.5 s after the last
 
 - **One limit for all faults.** During an election all gateways failed `/ready` after 1 s. The first to recover made the balancer abandon 70 requests at the others, and the fault cost 1.1 to 1.5 s more. Hence the later limit for a fault that most gateways share.
 - **Refusing logins.** With 57P03, libpq would try the next host of its list, but the guarantees allow no such code for a fault. With 58000, psycopg shows no code at all, and the case `many-writers-stick-to-a-cut-off-gateway` could not tell that the gateway was cut off. Now the first statement fails. The JDBC driver sends one while it connects.
-- **A fatal 58000.** psycopg 3.1.7 also drops the code of an error after which the connection closes at once, so that case still could not tell. The first refusal must be an ordinary error, and only the next transaction may close the connection.
+- **A fatal 58000.** psycopg 3.1.7 also drops the code of an error after which the connection closes at once, so that case still could not tell. The first refusal must be an ordinary error, and only the next transaction may close the connection. Commit 218ae2d3 does that, and the case holds with it.
 - **Asking a peer whether it is ready** was dropped on paper. An idle gateway still reads a catalog whose disks commit nothing, so it would make the busy ones send their clients away.
 
 ## What is left
