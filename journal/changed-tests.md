@@ -498,3 +498,24 @@ The tests that are not listed were only added to. The reader wrote none of these
 | `SimulationTest` and `SimulatedCommitters` | There are three committers, which are paused and deposed. Four new events must occur, and the verdict `EpochFailed` no longer, as it is gone. | They are stricter. A patient sender no longer gives up after 3 s, but impatient ones still do. |
 | `faults/densefeed/episodes.py` | It asks who the committer is, instead of naming it. | It is as strict, with the same faults and times. |
 | `EpochValidatorTest`, `LoadRecordsTest`, `MissedCommitTest`, `KeyCountTest` and three planted patches | They follow signatures and moved code. | The tests are as strict. The patches were not run again. |
+
+## The committer, routing, placement, warm-up and outages, up to 2938f63d
+
+A second reader, who wrote none of these changes, judged them beside [a check of the code](check-of-the-one-committer.md). The first row replaces the verdict above on the same file.
+
+| test | change | verdict |
+|---|---|---|
+| `faults/densefeed/episodes.py`, at 0f048a1c | It looks for the committer once, and then pauses that gateway three times. | It was **weaker**. The role never moves back, so two of the three pauses hit a mere sender. The pauses also lay around a timer of 3 s that no longer exists. |
+| The same, at 9690ced9 | Each of seven pauses looks for the committer anew, and is judged by itself. | It is stricter than in release 0.4. The old lengths stay, and four new ones lie around 0.3 s and 1.2 s. Only an error that ends a wait of over 4 s can now fall between two pauses unjudged. |
+| `faults/cases/gateways-in-turn-lose-locks` | A pause of 4 s may now cost a block at the paused gateway a 40001. Fifteen pauses of 0.8 s are new, and may cost nothing. | It is **weaker**, because the promise is: locks used to outlast 10 s of silence, and now outlast 1.2 s. The old test was right, and cannot hold together with a wait of under 2 s for a frozen holder. The excuse is as narrow as it can be, and no update may be lost. |
+| `faults/cases/update-skips-a-row-after-a-gateways-death` | The committer is paused for 0.15 s instead of 0.5 s. | It is as strict. The pause only sets the scene, and a case that misses the scene because its `COMMIT` had not left raises an error. It is likelier to do so on a busy machine. |
+| `SimulationTest`, `SimulatedCommitters`, `MissedCommitTest` and `ForgetfulKeeper` | See above. | The verdicts above stand. The simulation has neither `CommitterElection` nor `RpcCommitters` in it, and a bug was found in just that gap. |
+| `ScalingLawTest` | It sets `geoquilt.even_shares`, and asks once instead of up to three times. | It is stricter about plans, with the same bounds and no second chance. It is **narrower**, since it no longer measures the routing that users get, which can give one worker three shares. `ReplicaSelectorTest` alone covers that. |
+| `ReplicaSelectorTest` | Its backlogs are in milliseconds instead of shares, at 50 to a share. | It is as strict. The steady state has the same margin of 11% and the same bound of two tasks. |
+| `PeerStateTest`, `HedgerTest`, `AdmissionTest` and `QueriesOnClusterTest` | One test moved to `PeerLoadTest`, one was renamed, and two follow signatures. | They are as strict. |
+| `FairQueueTest.testOverloadLeavesFewTasksHalfDoneAndQuestionsStillPass` | Its bound went from 4 to 8 in the commit after the one that added it. | It is **weaker** than its first form, which no release had. The bound is now the code's own limit, `STARTED_PER_CORE`. |
+| `MeasuredWorkTest`, `BlockRowsTest`, `KeyLookupTest`, `SingleWorker` and `StatementRightsTest` | They try a second hot key, answer a new method, trace at random, or list one more procedure. | They are as strict or stricter. |
+| `JitWarmUpTest`, now `MadeUpQueriesTest` | It no longer runs the warm-up that was deleted. | It is as strict about what remains. `DressRehearsalTest` covers the new warm-up, which has stores of its own. |
+| `MemoryEnsemble` and `IndexPrebuilderTest` | They follow code that has moved. | They are as strict. |
+| `HalfAliveGatewayTest` | Its outage lasts longer. | It is stricter. |
+| `PageTest.followsTheCluster` | It clicks the first statement that is no `CALL`, instead of the first row. | It is as strict. It awaits the same plan, which a `CALL` does not have, and it throws if there is no such statement. |
