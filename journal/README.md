@@ -32,4 +32,4 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
   [references to roles](references-to-roles.md), [table locks](table-locks.md), [isolation specs](isolation-specs.md), [what the fixes cost](cost-of-the-fixes.md); the verdicts [before those fixes](verdicts-before-the-fixes.md), [after the first](verdicts-after-the-first-fixes.md), [after the redesigns](verdicts-after-the-redesigns.md), [of every promise](verdicts-of-every-promise.md) and [after the last fixes](verdicts-after-the-last-fixes.md);
   the leads on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md); [contradictions](contradictions.md), [PostgreSQL's suite](regress-before-release-0.4.md), and the [bugs that are open](open-bugs.md).
 - **Past runs:** [release 0.1](benchmarks-of-release-0.1.md), [many machines](scale-of-earlier-releases.md), [hard cases](hard-case-runs.md), [isolation](isolation-runs.md), [outside suites](conformance-runs.md).
-- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).
+- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md), and [of the one committer](check-of-the-one-committer.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).

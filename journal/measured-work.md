@@ -79,7 +79,7 @@ That is no reason for a user, who waits those 90 s at a hot region. The delay is
 
 ## The rival: copies that only serve reads
 
-It is kept in bbc3d5fd, on the branch `keep/placement-read-copies`, where `GEOQUILT_BALANCE` chooses `moves`, `copies` or `both`.
+It is kept in bbc3d5fd, where `GEOQUILT_BALANCE` chooses `moves`, `copies` or `both`.
 
 A tile gets a field `readers`. `Layout.rangesByWorker` includes them, so loads, repairs, checkpoints and garbage collection reach them with no further code. Quorums go by `replicas` alone, and only routing asks for `holderSets`.
 A reader that lacks a change answers *missing* like any worker. It is about 200 lines. `ReadCopiesTest` kills all three mirrors, and sees the readers answer and loads refused.

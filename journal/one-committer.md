@@ -75,7 +75,7 @@ Brackets give the longest attempt at a gateway that was not harmed. The rest of 
 Cut off from the workers, it lost its role after about 2 s. Cut off from the gateways, the role moved three times in 5 s, and seven corrections got 40001.
 
 **The role moves too readily when everything is slow.** In that run it moved four times in 17 s before the first fault, mostly because the committer looked stuck. With ZooKeeper's leader stopped 90% of the time on a starved machine, it moved three times in 12 s, and loads waited 11.5 s. Release 0.4 had 2.9 s on quiet cores, so the cause is not proven.
-The commit daf26103, on the branch `keep/commit-slow-catalog`, tolerates an unfit committer for 3 s more whenever the challenger's own read and write of the catalog take over 250 ms. It passes `CommitterElectionTest`, and lacks a test of its own and any figure. Run `leader-slow` with and without it first.
+The commit daf26103, which is not in the product, tolerates an unfit committer for 3 s more whenever the challenger's own read and write of the catalog take over 250 ms. It passes `CommitterElectionTest`, and lacks a test of its own and any figure. Run `leader-slow` with and without it first.
 
 **A lone writer** sent labelled loads of 20 points to one coordinator, gateway and worker, which shared two cores with it. The builds ran by turns, 300 loads each, after 1,500 to warm up.
 

@@ -93,6 +93,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 These were seen once, or only read. The pages on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md) say what became of earlier ones.
 
+- **The committer.** `faults/feed --editors --episodes committer_is_paused` passed on a starved machine, but [only 79 writes ended](check-of-the-one-committer.md), the slowest after 60 s.
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
