@@ -57,6 +57,12 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private boolean dismissed;
 
+  /**
+   * Why a transaction was refused, after which the next one ends the connection. The first error is
+   * not fatal, because psycopg loses the code of an error that the end of the stream follows.
+   */
+  private Optional<String> sentAway = Optional.empty();
+
   /** Whether the client has not yet been told that it may go on after its COMMIT. */
   private boolean justCommitted;
 
@@ -127,8 +133,9 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
         continue;
       }
       if (type == 'S' || !skipping) {
-        leaveIdleness();
-        answer(type, length);
+        boolean wasIdle = leaveIdleness();
+        sentAway = wasIdle ? whyLeave.get() : sentAway;
+        answer(type, length, sentAway.filter(_ -> wasIdle));
       } else {
         input.skipNBytes(length);
       }
@@ -143,9 +150,10 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     }
   }
 
-  private synchronized void leaveIdleness() {
+  /** Returns whether it was idle. */
+  private synchronized boolean leaveIdleness() {
     session.throwIfTerminated();
-    Optional<String> unfit = dismissed ? Optional.of("stopping") : whyLeave.get();
+    Optional<String> unfit = dismissed ? Optional.of("stopping") : sentAway;
     if (idle && unfit.isPresent()) {
       throw new SqlException(
           dismissed ? SqlState.ADMIN_SHUTDOWN : SqlState.UNAVAILABLE,
@@ -153,15 +161,21 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
           "Connect to another. Nothing that is still unanswered has been run.",
           null);
     }
+    boolean wasIdle = idle;
     idle = false;
+    return wasIdle;
   }
 
-  private void answer(int type, int length) throws IOException {
+  private void answer(int type, int length, Optional<String> refusal) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
     skipping = false;
     unsent = unsent.filter(_ -> type == 'S');
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
+      if (refusal.isPresent()) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE, "this gateway is " + refusal.get(), "Connect to another.", null);
+      }
       if (runsAnything(type)) {
         beginWork();
       } else {

@@ -168,6 +168,8 @@ class HalfAliveGatewayTest {
 
   private static void assertSentAway(SqlClient client) throws SQLException {
     assertThat(client.failure("SELECT 1")).isEqualTo("58000");
+    assertThat(client.connection().isClosed()).isFalse();
+    assertThat(client.failure("SELECT 1")).isEqualTo("58000");
     assertThat(client.connection().isClosed()).isTrue();
   }
 
