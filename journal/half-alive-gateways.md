@@ -13,9 +13,9 @@ The script `stalls` showed two faults of release 0.4. A gateway that was cut fro
 | 0.5 s of silence | | It pings all other gateways, and asks two whether they are fit. A fit one reaches a worker and commits a probe at that moment. |
 | 1 s | another is fit, or most are silent | `/ready` fails. |
 | 2 s | | `/ready` fails. |
-| 6 s | another has been fit for the last 5 s | A message that would begin a transaction gets 58000, and the connection is closed. |
+| 6 s | another has been fit for the last 5 s | A message that would begin a transaction gets 58000, and the next such message closes the connection. |
 
-Nothing that has begun is ended, so a wrong verdict costs no load. An idle connection is closed only if it is used meanwhile, and then loses its temporary tables. If the catalog lists no worker as up, the gateway is ready, since the administrator needs it to find that out.
+Nothing that has begun is ended, so a wrong verdict costs no load. An idle connection is closed only if it was refused meanwhile, and then loses its temporary tables. If the catalog lists no worker as up, the gateway is ready, since the administrator needs it to find that out.
 
 ## Figures
 
@@ -36,7 +36,7 @@ The floor is about 2.4 s, since the script's balancer waits 1.5 s after the last
 
 - **One limit for all faults.** During an election all gateways failed `/ready` after 1 s. The first to recover made the balancer abandon 70 requests at the others, and the fault cost 1.1 to 1.5 s more. Hence the later limit for a fault that most gateways share.
 - **Refusing logins.** With 57P03, libpq would try the next host of its list, but the guarantees allow no such code for a fault. With 58000, psycopg shows no code at all, and the case `many-writers-stick-to-a-cut-off-gateway` could not tell that the gateway was cut off. Now the first statement fails. The JDBC driver sends one while it connects.
-- **A fatal 58000.** psycopg 3.1.7 also drops the code of an error after which the connection closes at once, so that case still could not tell. The first refusal must be an ordinary error, and only the next transaction may close the connection. Commit 218ae2d3 does that, and the case holds with it.
+- **A fatal 58000.** psycopg 3.1.7 also drops the code of an error after which the connection closes at once, so that case still could not tell. The first refusal must be an ordinary error, and only the next transaction may close the connection. The case holds with that.
 - **Asking a peer whether it is ready** was dropped on paper. An idle gateway still reads a catalog whose disks commit nothing, so it would make the busy ones send their clients away.
 
 ## What is left
