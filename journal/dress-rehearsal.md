@@ -12,7 +12,7 @@ It touched no load, epoch, tombstone, border, session or dispatcher, and each re
 | more hand-built plans | They cannot reach the gateway's code or the commit, and they break with each change to `plan`. Not built |
 | made-up tables in the real cluster | Each node would compile only its own code. But it would take versions, history, labels and audit records, and could not run before there is a cluster. Not built |
 | made-up SQL on the real tables | This has the truest profiles, but there are no tables until the load is acknowledged, and it cannot write. `LikelyQueries` does this for a few seconds, and stays |
-| **a whole cluster in the node's process, and a JDBC client** | built: `DressRehearsal`, `MiniatureCluster`, `PracticeWorkload` and `queries.sql` |
+| **a whole cluster in the node's process, and a client** | built: `DressRehearsal`, `MiniatureCluster`, `PracticeWorkload` and `queries.sql` |
 
 The miniature has six workers, so that there is a border, and a gateway and a controller. Its catalog is a `MemoryStore`. An embedded ZooKeeper would have needed four ports, and takes its TLS settings from properties of the whole process.
 It knows only `Worker.serve`, `Gateway.serve` and SQL, so it follows the engine. `DressRehearsalTest` fails if one of its statements does. A round has 20 queries, six loads and two corrections, and there are 30 rounds.
@@ -86,3 +86,8 @@ The miniature's nodes write about 30 lines to the real node's log, mostly under 
 - A load that follows the start at once still shares its time with the rehearsal. Its acknowledgement also still waits for the likely indexes and for up to 8 s of `LikelyQueries`, which derive rollups from the real rows.
 - Coordinators do not rehearse, and nor does ZooKeeper's client. A feed without queries makes the rehearsal give way only through the idle cores.
 - Compiling without speculation (`PerMethodTrapLimit=0`) might keep more of the rehearsed code. It was not tried together with this.
+
+## The client
+
+The first version used the JDBC driver, and the figures above are of that one. `NodeClassPathTest` refused it, since nodes must not hold a driver that a flaw elsewhere could point at another server.
+`PracticeConnection` speaks the few messages that are needed. The miniature gateway therefore takes its client without TLS, and a real gateway's TLS is not rehearsed.

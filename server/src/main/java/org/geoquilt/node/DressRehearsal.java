@@ -3,7 +3,6 @@ package org.geoquilt.node;
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -13,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.warmup.IdleCores;
+import org.geoquilt.cluster.warmup.PracticeConnection;
 import org.geoquilt.cluster.warmup.PracticeWorkload;
 import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.security.Certificates;
@@ -109,7 +109,7 @@ public final class DressRehearsal {
       LOG.info("warmed up in {} ms", Duration.ofNanos(System.nanoTime() - began).toMillis());
     } catch (CancellationException e) {
       LOG.info("stopped rehearsing: {}", e.getMessage());
-    } catch (SQLException | IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       LOG.info("gave up rehearsing: {}", e.toString());
     }
   }
@@ -166,11 +166,11 @@ public final class DressRehearsal {
       int rounds,
       Runnable checkpoint,
       Runnable beforeRound)
-      throws SQLException, IOException {
+      throws IOException {
     try (MiniatureCluster cluster = new MiniatureCluster(directory, certificates)) {
-      String url = cluster.start(WORKERS, checkpoint);
-      try (PracticeWorkload one = new PracticeWorkload(url, 0);
-          PracticeWorkload other = new PracticeWorkload(url, 1);
+      PracticeConnection.Login login = cluster.start(WORKERS, checkpoint);
+      try (PracticeWorkload one = new PracticeWorkload(login, 0);
+          PracticeWorkload other = new PracticeWorkload(login, 1);
           ExecutorService beside = Executors.newSingleThreadExecutor()) {
         one.createTables(checkpoint);
         for (int round = 0; round < rounds; round++) {

@@ -89,7 +89,13 @@ public final class Gateway {
     }
     node.leaveRoomForCatalog();
     node.server().serve(GatewayProcess.MONITOR, asked -> node.monitor().page(asked.path()));
-    return serve(node, membership, clients, console).demand;
+    return serve(
+            node,
+            membership,
+            clients,
+            console,
+            node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls))
+        .demand;
   }
 
   /** A gateway that serves: where its clients connect, and what they ask of it. */
@@ -100,7 +106,8 @@ public final class Gateway {
       Node node,
       Membership membership,
       InetSocketAddress clients,
-      Optional<InetSocketAddress> console) {
+      Optional<InetSocketAddress> console,
+      Optional<Certificates.ServerTls> tls) {
     long incarnation = ThreadLocalRandom.current().nextLong();
     Catalog catalog = node.catalog();
     node.retryUntil(
@@ -154,8 +161,6 @@ public final class Gateway {
             backends,
             new LoginThrottle(),
             sweeper);
-    Optional<Certificates.ServerTls> tls =
-        node.options().certificates().filter(own -> !own.plain()).map(Certificates::serverTls);
     GatewayWarmUp.await();
     new QueryReplay(catalog, driver).runIfBusy();
     int port = serveClients(node, clients, tls, services);

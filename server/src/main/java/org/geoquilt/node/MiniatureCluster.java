@@ -18,11 +18,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.geoquilt.cluster.controller.ControlSettings;
 import org.geoquilt.cluster.controller.Controller;
+import org.geoquilt.cluster.warmup.PracticeConnection;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.MemoryStore;
-import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.Secrets;
@@ -47,15 +47,16 @@ final class MiniatureCluster implements AutoCloseable {
   /**
    * The directory is its own, and is gone afterwards.
    *
-   * @param certificates those of the real node, so that its ports are as well guarded
+   * @param certificates those of the real node, so that the ports between its nodes are as well
+   *     guarded. Its gateway asks for a password that only this process knows, and not for TLS
    */
   MiniatureCluster(Path directory, Optional<Certificates> certificates) {
     this.directory = directory;
     this.certificates = certificates;
   }
 
-  /** Starts the nodes, and returns the administrator's JDBC URL. The checkpoint may throw. */
-  String start(int workers, Runnable checkpoint) {
+  /** Starts the nodes, and returns the administrator's login. The checkpoint may throw. */
+  PracticeConnection.Login start(int workers, Runnable checkpoint) {
     delete(directory);
     Catalog catalog = new Catalog(store.connect());
     catalog.create();
@@ -76,13 +77,15 @@ final class MiniatureCluster implements AutoCloseable {
     new Membership(coordinator)
         .join(Member.Role.COORDINATOR, ThreadLocalRandom.current().nextLong());
     Node gateway = connected("gateway", "zone-0");
-    int port = Gateway.serve(gateway, new Membership(gateway), ANY_PORT, Optional.empty()).port();
+    int port =
+        Gateway.serve(
+                gateway, new Membership(gateway), ANY_PORT, Optional.empty(), Optional.empty())
+            .port();
     while (catalog.refreshLayout().workers().size() < workers) {
       checkpoint.run();
       LockSupport.parkNanos(PLACEMENT_POLL.toNanos());
     }
-    return "jdbc:postgresql://%s/geoquilt?user=%s&password=%s"
-        .formatted(loopback(port), Accounts.FIRST_ADMINISTRATOR, password);
+    return new PracticeConnection.Login(port, password);
   }
 
   private Node connected(String role, String zone) {

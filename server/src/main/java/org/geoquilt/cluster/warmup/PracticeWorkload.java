@@ -5,19 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.io.IOException;
-import java.io.StringReader;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
-import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.cluster.warmup.PracticeMap.PracticeTable;
-import org.postgresql.Driver;
-import org.postgresql.PGConnection;
 
 /**
  * One client of a rehearsal. It sends ordinary SQL to a cluster that holds a {@link PracticeMap},
@@ -28,17 +21,17 @@ public final class PracticeWorkload implements AutoCloseable {
   private static final int LOADS_A_ROUND = 6;
   private static final long IDS_A_CLIENT = 1L << 32;
 
-  private final String url;
-  private final Properties options = new Properties();
+  private final PracticeConnection.Login login;
+  private final boolean extended;
   private final SplittableRandom random;
   private final PracticeMap map;
   private final List<String> queries;
-  private Connection connection;
+  private PracticeConnection connection;
   private long nextId;
 
   /** Clients are numbered from 0. Every other one speaks the extended protocol. */
-  public PracticeWorkload(String url, int number) throws SQLException, IOException {
-    this.url = url;
+  public PracticeWorkload(PracticeConnection.Login login, int number) throws IOException {
+    this.login = login;
     random = new SplittableRandom(number);
     map = new PracticeMap(random);
     nextId = (number + 1) * IDS_A_CLIENT;
@@ -49,19 +42,18 @@ public final class PracticeWorkload implements AutoCloseable {
             .trimResults()
             .omitEmptyStrings()
             .splitToList(script.replaceAll("--.*", ""));
-    options.setProperty("preferQueryMode", number % 2 == 0 ? "simple" : "extended");
-    options.setProperty("options", "-c statement_timeout=60s");
-    connection = new Driver().connect(url, options);
+    extended = number % 2 == 1;
+    connection = new PracticeConnection(login);
   }
 
   /** Users' connections come in crowds, so logging in is rehearsed too. */
-  public void logInAgain() throws SQLException {
+  public void logInAgain() throws IOException {
     connection.close();
-    connection = new Driver().connect(url, options);
+    connection = new PracticeConnection(login);
   }
 
   /** Creates and loads the tables. The checkpoint may wait, or throw. */
-  public void createTables(Runnable checkpoint) throws SQLException, IOException {
+  public void createTables(Runnable checkpoint) throws IOException {
     for (PracticeTable table : map.tables()) {
       checkpoint.run();
       execute("CREATE TABLE %s (%s)".formatted(table.name(), table.columns()));
@@ -70,7 +62,7 @@ public final class PracticeWorkload implements AutoCloseable {
   }
 
   /** Asks each query once, with new constants. */
-  public void read(Runnable checkpoint) throws SQLException {
+  public void read(Runnable checkpoint) throws IOException {
     for (String query : queries) {
       checkpoint.run();
       execute(
@@ -90,7 +82,7 @@ public final class PracticeWorkload implements AutoCloseable {
   }
 
   /** Sends a few small loads and corrections, as a feed does. */
-  public void write(Runnable checkpoint) throws SQLException, IOException {
+  public void write(Runnable checkpoint) throws IOException {
     for (int load = 0; load < LOADS_A_ROUND; load++) {
       checkpoint.run();
       execute("SET geoquilt.load_label = 'load-%d'".formatted(nextId));
@@ -117,7 +109,7 @@ public final class PracticeWorkload implements AutoCloseable {
     return nextId - count;
   }
 
-  private void insert(PracticeTable table, int rows) throws SQLException {
+  private void insert(PracticeTable table, int rows) throws IOException {
     long first = takeIds(rows);
     execute(
         LongStream.range(first, first + rows)
@@ -133,23 +125,16 @@ public final class PracticeWorkload implements AutoCloseable {
             .collect(Collectors.joining(", ", "INSERT INTO " + table.name() + " VALUES ", "")));
   }
 
-  private void copy(PracticeTable table, long firstId, int rows) throws SQLException, IOException {
-    connection
-        .unwrap(PGConnection.class)
-        .getCopyAPI()
-        .copyIn(
-            "COPY " + table.name() + " FROM STDIN CSV", new StringReader(table.csv(firstId, rows)));
+  private void copy(PracticeTable table, long firstId, int rows) throws IOException {
+    connection.copyIn("COPY " + table.name() + " FROM STDIN CSV", table.csv(firstId, rows));
   }
 
-  private void execute(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      statement.execute(sql);
-    }
+  private void execute(String sql) throws IOException {
+    connection.execute(sql, extended);
   }
 
   @Override
-  public void close() throws SQLException {
+  public void close() throws IOException {
     connection.close();
   }
 }

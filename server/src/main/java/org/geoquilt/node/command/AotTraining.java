@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.cluster.controller.ControlSettings;
@@ -29,7 +28,7 @@ public final class AotTraining {
 
   private AotTraining() {}
 
-  public static void main(String[] arguments) throws IOException, SQLException {
+  public static void main(String[] arguments) throws IOException {
     Path scratch = Path.of(arguments[0]);
     CommandRunner.commandLine(NodeMain.COMMANDS).parseArgs("worker", "--name=a", "--dir=a");
     startCoordinator(scratch.resolve("coordinator"));
