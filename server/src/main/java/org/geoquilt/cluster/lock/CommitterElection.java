@@ -42,6 +42,9 @@ public final class CommitterElection {
   /** What makes one committer unfit may do so to the next, so the role moves no faster for that. */
   private static final Duration PAUSE_BETWEEN_UNFIT = Duration.ofSeconds(3);
 
+  /** A gateway that takes longer to read and write the catalog would commit no better itself. */
+  private static final Duration PROMPT_CATALOG = Duration.ofMillis(250);
+
   private static final int MAX_KEEPERS_TRIED = 5;
 
   /** Why a gateway wants another committer. */
@@ -231,6 +234,7 @@ public final class CommitterElection {
         return true;
       }
       try {
+        long began = System.nanoTime();
         LockKeeperTerm stored = catalog.lockKeeper().read();
         if (stored.number() > failed.number() && isAlive(stored)) {
           follow(stored);
@@ -242,6 +246,9 @@ public final class CommitterElection {
           return false;
         } else {
           LockKeeperTerm next = new LockKeeperTerm(catalog.newId(), self);
+          if (System.nanoTime() - began > PROMPT_CATALOG.toNanos()) {
+            toleratesUnfitUntil = System.nanoTime() + PAUSE_BETWEEN_UNFIT.toNanos();
+          }
           // The catalog may have been away for a while, and have held up the committer too.
           if (cause != Cause.VERDICT || deservesDeposing(failed)) {
             elected = succeed(stored, next);
