@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.sql.DriverManager;
@@ -141,6 +142,8 @@ class HalfAliveGatewayTest {
       awaitReadiness("cut off from the catalog");
       assertClientsStayFor(Duration.ofSeconds(18));
       cluster.start("coordinator-1");
+      // The server keeps an abandoned session, and its lease, for one timeout.
+      assertClientsStayFor(ZooKeeperStore.SESSION_TIMEOUT.plusSeconds(2));
       awaitReadiness("ready");
 
       writer.run("COMMIT");
