@@ -48,10 +48,10 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   /**
    * A leader waits 4 s for a follower. That includes its sync, so less would punish a busy disk.
    */
-  private static final int TICKS_FOR_A_FOLLOWER = 8;
+  private static final int TICKS_FOR_A_FOLLOWER = 16;
 
   /**
-   * A follower waits 1.5 s for its leader, which pings four times a second whatever its disk does.
+   * A follower waits 750 ms for its leader, which pings eight times a second whatever its disk does.
    */
   private static final int TICKS_FOR_THE_LEADER = 3;
 
@@ -249,9 +249,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     settings.put("quorumListenOnAllIPs", Boolean.toString(everywhere));
     settings.put("standaloneEnabled", "false");
     // A peer has 20 s to catch up.
-    settings.put("tickTime", "500");
+    settings.put("tickTime", "250");
     settings.put("syncLimit", Integer.toString(TICKS_FOR_A_FOLLOWER));
-    settings.put("initLimit", "40");
+    settings.put("initLimit", "80");
     settings.put("maxSessionTimeout", Long.toString(ZooKeeperStore.SESSION_TIMEOUT.toMillis()));
     // A thousand workers may connect from one host, all at once.
     settings.put("maxClientCnxns", "0");

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  */
 final class ServerWatchdog {
   private static final Duration STALL = Duration.ofMillis(300);
-  private static final int KNOCK_MILLIS = 1000;
+  private static final int KNOCK_MILLIS = 400;
 
   /** A thousand clients of a catalog that is merely slow must not add much to its load. */
   private static final Duration FIRST_REST = Duration.ofSeconds(1);
