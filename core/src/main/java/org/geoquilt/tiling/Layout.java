@@ -28,7 +28,13 @@ public final class Layout {
   private final double weight;
   private final double rowWeight;
   private final Supplier<ReplicaSetIndex> index =
-      Suppliers.memoize(() -> new ReplicaSetIndex(this));
+      Suppliers.memoize(() -> new ReplicaSetIndex(this, Tile::replicas));
+  private final Supplier<ReplicaSetIndex> holderIndex =
+      Suppliers.memoize(
+          () ->
+              tiles().stream().allMatch(tile -> tile.readers().isEmpty())
+                  ? index.get()
+                  : new ReplicaSetIndex(this, Tile::holders));
   private final Supplier<List<Shard>> shards = Suppliers.memoize(this::findShards);
 
   public Layout(List<Tile> tiles) {
@@ -62,6 +68,11 @@ public final class Layout {
    */
   public List<ReplicaSet> replicaSets(KeyRanges ranges) {
     return index.get().within(ranges);
+  }
+
+  /** The same for reading, where each set has its tiles' readers too. No quorum may use it. */
+  public List<ReplicaSet> holderSets(KeyRanges ranges) {
+    return holderIndex.get().within(ranges);
   }
 
   /**
@@ -157,9 +168,9 @@ public final class Layout {
     return tiles.stream().map(Tile::cell).toList();
   }
 
-  /** For each worker, by name, the keys of which it has any replica. */
+  /** For each worker, by name, the keys of which it is a replica or a reader. */
   public Map<String, KeyRanges> rangesByWorker() {
-    return index.get().rangesByWorker();
+    return holderIndex.get().rangesByWorker();
   }
 
   /** The same tiles on the same workers, as dear as before, with the rows of a sample. */
@@ -168,7 +179,9 @@ public final class Layout {
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
       double weight = weights[weighed.size()] * tile.dearness();
-      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas()));
+      weighed.add(
+          new Tile(
+              tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas(), tile.readers()));
     }
     return new Layout(weighed);
   }
@@ -214,7 +227,7 @@ public final class Layout {
     Map<String, KeyRanges> held = earlier.rangesByWorker();
     double copied = 0;
     for (Tile tile : tiles) {
-      for (String worker : tile.replicas()) {
+      for (String worker : tile.holders()) {
         copied +=
             held.getOrDefault(worker, KeyRanges.NONE).contains(tile.cell()) ? 0 : tile.rowWeight();
       }

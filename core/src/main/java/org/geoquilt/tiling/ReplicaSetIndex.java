@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 
@@ -36,7 +37,7 @@ final class ReplicaSetIndex {
   private final List<ReplicaSet> sets;
   private final Map<String, KeyRanges> rangesByWorker;
 
-  ReplicaSetIndex(Layout layout) {
+  ReplicaSetIndex(Layout layout, Function<Tile, List<String>> workersOf) {
     this.layout = layout;
     List<Tile> tiles = layout.tiles();
     Map<List<String>, Integer> numbers = new LinkedHashMap<>();
@@ -45,7 +46,7 @@ final class ReplicaSetIndex {
     weightBeforeTile = new double[tiles.size() + 1];
     for (int position = 0; position < tiles.size(); position++) {
       Tile tile = tiles.get(position);
-      int set = numbers.computeIfAbsent(tile.replicas(), _ -> numbers.size());
+      int set = numbers.computeIfAbsent(workersOf.apply(tile), _ -> numbers.size());
       if (setsOfRuns.isEmpty() || setsOfRuns.topInt() != set) {
         starts.add(tile.cell().firstKey());
         setsOfRuns.add(set);

@@ -70,7 +70,7 @@ public final class ReplicaSelector {
       Terms terms) {
     MirrorAssignment assignment = new MirrorAssignment(layout, evenWeight(layout), terms);
     KeyRanges stranded = KeyRanges.NONE;
-    for (ReplicaSet set : layout.replicaSets(ranges)) {
+    for (ReplicaSet set : layout.holderSets(ranges)) {
       for (ReplicaSet piece : allowed(set, usable, excluded)) {
         if (piece.replicas().isEmpty()) {
           stranded = stranded.union(piece.keys());

@@ -29,7 +29,7 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
   public Map<String, Double> loads(Layout layout) {
     Map<String, Double> cpu = new HashMap<>();
     layout.workers().forEach(worker -> cpu.put(worker, 0.0));
-    List<ReplicaSet> sets = layout.replicaSets();
+    List<ReplicaSet> sets = layout.holderSets(org.geoquilt.geometry.KeyRanges.ALL);
     double[] work = sets.stream().mapToDouble(set -> within(set).weight()).toArray();
     for (int query = 0; query < QUERIES; query++) {
       for (int set = 0; set < work.length; set++) {

@@ -16,6 +16,7 @@ import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.LayoutDrift;
 import org.geoquilt.tiling.placement.MeasuredWork;
 import org.geoquilt.tiling.placement.Placement;
+import org.geoquilt.tiling.placement.ReadCopies;
 import org.geoquilt.tiling.placement.UrgentRepair;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ final class Balancer {
 
   /** The catalog's note that is 0 while an administrator forbids moves by measured work. */
   static final String FOLLOWS_WORK = "follow-work";
+
+  /** Which design relieves a hot region: "moves", "copies", or "both", which moves once first. */
+  private static final String RIVAL = System.getenv().getOrDefault("GEOQUILT_BALANCE", "moves");
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
 
@@ -94,6 +98,7 @@ final class Balancer {
   private final IntSupplier minTiles;
   private final LongSupplier nanos;
 
+  private boolean hasMoved;
   private Inputs settled;
   private EligibleWorkers lastEligible;
   private long nextLookAt;
@@ -167,7 +172,12 @@ final class Balancer {
       Sample rows = weigh(snapshot);
       int leastTiles = minTiles.getAsInt();
       if (LayoutDrift.of(current, rows, eligible.hosts(), leastTiles) != LayoutDrift.PLACEMENT) {
-        target = Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles);
+        boolean moves = RIVAL.equals("moves") || (RIVAL.equals("both") && !hasMoved);
+        target =
+            moves
+                ? Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles)
+                : ReadCopies.plan(current, rows, work.get());
+        hasMoved = true;
       }
     } finally {
       hotRegions.begin(current, target);

@@ -73,7 +73,7 @@ class WorkerFanOut {
   /** As {@link #reports()}, of only those that the layout gives some of the keys. */
   ReplicaReports reportsAt(Layout layout, KeyRanges keys) {
     Set<String> holders = new HashSet<>();
-    layout.touching(keys).forEach(tile -> holders.addAll(tile.replicas()));
+    layout.touching(keys).forEach(tile -> holders.addAll(tile.holders()));
     return reports(0, holders::contains);
   }
 
