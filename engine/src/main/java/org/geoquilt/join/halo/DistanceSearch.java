@@ -34,6 +34,9 @@ final class DistanceSearch {
   /** The pairs that a probe which needs one match is offered, before it is offered all. */
   private static final int FIRST_OFFER = 3;
 
+  /** Beside a shape that is so many times as large, a probe's box mostly decides. */
+  private static final int MUCH_LARGER = 16;
+
   private final HaloJoin join;
   private final DistanceTest test;
   private final Probes probes;
@@ -162,12 +165,21 @@ final class DistanceSearch {
   }
 
   private Verdict decide(int probe, IndexedShape shape, Box box) {
-    if (shape == null || (places.isShape(probe) && places.shape(probe) == null)) {
+    double limit = probes.distance(probe);
+    if (shape == null) {
       return Verdict.TOO_CLOSE_TO_CALL;
+    } else if (!places.isShape(probe)) {
+      return test.decide(shape, box, places.x[probe], places.y[probe], limit);
     }
-    return places.isShape(probe)
-        ? test.decide(shape, places.shape(probe), probes.distance(probe))
-        : test.decide(shape, box, places.x[probe], places.y[probe], probes.distance(probe));
+    // The side is known throughout an ordinary probe's box, which often decides it unread.
+    Box own = places.box(probe).widen(places.bulge(probe), places.bulge(probe));
+    Verdict byBox =
+        !places.isGiant(probe) && MUCH_LARGER * own.margin() < box.margin() && test.metric().suits(own)
+            ? test.decideAll(shape, box, own, limit)
+            : Verdict.TOO_CLOSE_TO_CALL;
+    return byBox == Verdict.TOO_CLOSE_TO_CALL && places.shape(probe) != null
+        ? test.decide(shape, places.shape(probe), limit)
+        : byBox;
   }
 
   private void add(Verdict verdict, int probe, int row) {

@@ -76,7 +76,7 @@ public record DistanceTest(DistanceFunction function, boolean strict) {
         : measure(shape, x, y, limit);
   }
 
-  /** For all the points in one box, and a whole shape in another. Only bounds are compared. */
+  /** For all the points in one box, and a shape in another that is known as far as the limit from them. Only bounds are compared. */
   public Verdict decideAll(IndexedShape shape, Box shapeBox, Box points, double limit) {
     double x = (points.minX() + points.maxX()) / 2;
     double y = (points.minY() + points.maxY()) / 2;
