@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.atlas.Atlas;
@@ -17,6 +18,7 @@ import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.peak.AnswerChecker;
 import org.geoquilt.bench.placement.PlacementBenchmark;
+import org.geoquilt.bench.timeline.Timeline;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.RowSource;
 import picocli.CommandLine.Command;
@@ -143,6 +145,21 @@ final class BenchCommand implements Callable<Integer> {
   void answers(@Mixin ServerOption target, @Mixin AtlasOptions data)
       throws IOException, SQLException {
     new SoloRun(target.server(), System.out).digest(data.atlas());
+  }
+
+  @Command(description = "Say where the time went, from gateways' Flight Recorder files.")
+  void timeline(
+      @Option(names = "--from", defaultValue = "0", description = "In seconds since 1970.")
+          long from,
+      @Option(names = "--to", defaultValue = "9999999999", description = "Likewise.") long to,
+      @Parameters(paramLabel = "FILE", arity = "1..*", description = "A recording.")
+          List<Path> files)
+      throws IOException {
+    Timeline timeline = new Timeline(System.out);
+    for (Path file : files) {
+      timeline.read(file, Instant.ofEpochSecond(from), Instant.ofEpochSecond(to));
+    }
+    timeline.print();
   }
 
   @Command(description = "Time each query alone.")

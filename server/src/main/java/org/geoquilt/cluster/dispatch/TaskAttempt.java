@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.dispatch;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +44,7 @@ final class TaskAttempt implements AutoCloseable {
   private TaskEstimate estimate;
   private boolean mustAcknowledge;
   private long cpuNanos;
+  private int delegated;
 
   /** Whether a thread of its own receives the replies. It belongs to the event loop. */
   private boolean hasThread;
@@ -53,8 +56,8 @@ final class TaskAttempt implements AutoCloseable {
   private volatile boolean suspended;
   private volatile boolean failedHere;
   private volatile boolean lostWhileRunning;
-  private volatile boolean workerIsDegraded;
   private volatile TaskReply.Outcome outcome;
+  private volatile TaskReply.Ending lastReport;
 
   /** The listener hears when it {@link #hasEnded}, and if it streams, when rows have come. */
   TaskAttempt(
@@ -197,6 +200,7 @@ final class TaskAttempt implements AutoCloseable {
         meter.add(reply.usage());
         meterTraffic();
         cpuNanos += reply.usage().nodes().getOrDefault(worker, NodeUsage.NONE).cpuNanos();
+        delegated += reply.usage().tasks();
         share.reach(reply.progress());
         keep(batches.add(reply));
         if (reply.ending() != null) {
@@ -269,12 +273,14 @@ final class TaskAttempt implements AutoCloseable {
 
   /** Whether another replica might not fail so. A disk in trouble may cause any error. */
   boolean mayFareBetterElsewhere(SqlState failure) {
+    boolean workerIsDegraded = lastReport != null && lastReport.load().degraded();
     return !failedHere
         && (workerIsDegraded || failure == SqlState.UNAVAILABLE || failure == SqlState.DISK_FULL);
   }
 
   private TaskReply.Outcome end(TaskReply.Ending ending) {
-    workerIsDegraded = ending.load().degraded();
+    lastReport = ending;
+    recordEvent();
     scope.dispatcher().peers().heardFrom(worker, ending.load());
     if (arrivals.get() <= 2 && call.bytesSent() + call.bytesReceived() < SMALL_CALL_BYTES) {
       scope.dispatcher().peers().noteTransit(worker, durationNanos() - ending.residenceNanos());
@@ -293,6 +299,9 @@ final class TaskAttempt implements AutoCloseable {
 
   /** Stops the task if it still runs. Any thread may call this. */
   void cancel() {
+    if (!cancelled && lastReport == null) {
+      recordEvent();
+    }
     cancelled = true;
     if (call != null) {
       call.close();
@@ -304,5 +313,23 @@ final class TaskAttempt implements AutoCloseable {
     cancel();
     rows.close();
     share.withdraw();
+  }
+
+  private void recordEvent() {
+    AttemptEvent event = new AttemptEvent();
+    if (event.isEnabled()) {
+      long sent = scope.queryAgeNanos() - elapsedNanos();
+      event.query = scope.queryId();
+      event.worker = worker;
+      event.sent = NANOSECONDS.toMicros(sent);
+      if (lastReport != null) {
+        event.answered = NANOSECONDS.toMicros(sent + durationNanos());
+        event.resident = NANOSECONDS.toMicros(lastReport.residenceNanos());
+        event.queued = NANOSECONDS.toMicros(lastReport.queuedNanos());
+        event.cpu = NANOSECONDS.toMicros(cpuNanos);
+        event.delegated = delegated;
+      }
+      event.commit();
+    }
   }
 }

@@ -28,10 +28,11 @@ public record TaskReply(
    * How the attempt ended, and how its worker is faring.
    *
    * @param residenceNanos how long the worker had the task, or {@code Long.MAX_VALUE} if unknown
+   * @param queuedNanos how much of that passed before the task's first turn
    */
-  public record Ending(Outcome outcome, WorkerLoad load, long residenceNanos) {
+  public record Ending(Outcome outcome, WorkerLoad load, long residenceNanos, long queuedNanos) {
     public Ending(Outcome outcome, WorkerLoad load) {
-      this(outcome, load, Long.MAX_VALUE);
+      this(outcome, load, Long.MAX_VALUE, 0);
     }
   }
 

@@ -281,6 +281,7 @@ public final class TaskService {
       WorkerScope scope,
       IncomingCall<Task, TaskReply> call,
       MemoryReservation plan) {
+    scope.noteFirstTurn();
     if (task.acknowledge()) {
       call.acknowledge();
     }
@@ -331,7 +332,7 @@ public final class TaskService {
       TaskReply.Outcome outcome) {
     releaseMemory(task.query());
     TaskReply.Ending ending =
-        new TaskReply.Ending(outcome, load(), scope.queryAgeNanos() - task.queryAgeNanos());
+        new TaskReply.Ending(outcome, load(), scope.residenceNanos(), scope.queuedNanos());
     call.finish(new TaskReply(batches, scope.unreportedUsage(), 1, ending));
   }
 

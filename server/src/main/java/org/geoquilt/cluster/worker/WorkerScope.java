@@ -56,6 +56,7 @@ final class WorkerScope extends QueryScope {
   private static final DecodedTables TABLES = new DecodedTables();
 
   private final Task task;
+  private long queuedNanos;
   private final Consumer<TaskReply> caller;
   private final TaskScheduler.TaskHandle handle;
   private final SegmentRefs refs;
@@ -94,6 +95,19 @@ final class WorkerScope extends QueryScope {
     this.refs = refs;
     this.rims = rims;
     this.keepsSpools = keepsSpools;
+  }
+
+  /** Returns how long this worker has had the task. */
+  long residenceNanos() {
+    return queryAgeNanos() - task.queryAgeNanos();
+  }
+
+  void noteFirstTurn() {
+    queuedNanos = residenceNanos();
+  }
+
+  long queuedNanos() {
+    return queuedNanos;
   }
 
   @Override
