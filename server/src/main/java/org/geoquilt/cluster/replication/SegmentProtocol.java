@@ -35,8 +35,13 @@ public final class SegmentProtocol {
   /** The logs may be abridged. */
   public record Logs(List<ChangeLog> logs) {}
 
-  /** The bytes are all that the worker has copied from its peers since it started. */
-  public record Held(long incarnation, KeyRanges keys, long fetchedBytes) {}
+  /**
+   * The keys at which a worker has all that the logs name.
+   *
+   * @param fetchedBytes all that it has copied from its peers since it started
+   * @param nanos how long it took to answer
+   */
+  public record Held(long incarnation, KeyRanges keys, long fetchedBytes, long nanos) {}
 
   /**
    * A worker's share of an epoch, as whole segment files, and the probe that goes with it. The logs

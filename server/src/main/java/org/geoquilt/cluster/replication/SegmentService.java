@@ -111,7 +111,7 @@ public final class SegmentService implements AutoCloseable {
         (share, call) -> on(exporters, () -> exportSpool(share, call)));
     server.serve(SegmentProtocol.FILES, wanted -> on(listers, () -> files(wanted)));
     server.serve(SegmentProtocol.READ, wanted -> on(listers, () -> read(wanted)));
-    server.serve(SegmentProtocol.PROBE, this::probe);
+    server.serve(SegmentProtocol.PROBE, logs -> probe(logs, System.nanoTime()));
     server.serve(SegmentProtocol.LIST, asOf -> on(listers, () -> store.inventory(asOf.version())));
     server.serve(SegmentProtocol.COPY, this::copy);
     server.serve(
@@ -183,10 +183,11 @@ public final class SegmentService implements AutoCloseable {
   }
 
   private SegmentProtocol.Held append(SegmentProtocol.Append epoch) {
+    long began = System.nanoTime();
     if (!epoch.files().isEmpty()) {
       on(receivers, () -> storeAll(epoch.files()));
     }
-    return probe(epoch.probe());
+    return probe(epoch.probe(), began);
   }
 
   private EmptyMessage storeAll(List<SegmentProtocol.Chunk> files) {
@@ -240,9 +241,12 @@ public final class SegmentService implements AutoCloseable {
     }
   }
 
-  private SegmentProtocol.Held probe(SegmentProtocol.Logs logs) {
+  private SegmentProtocol.Held probe(SegmentProtocol.Logs logs, long began) {
     return new SegmentProtocol.Held(
-        store.incarnation(), store.held(logs.logs()), fetchedBytes.sum());
+        store.incarnation(),
+        store.held(logs.logs()),
+        fetchedBytes.sum(),
+        System.nanoTime() - began);
   }
 
   private void copy(SegmentProtocol.Fetch order, IncomingCall<?, EmptyMessage> call) {

@@ -103,14 +103,22 @@ final class Epoch implements AutoCloseable {
             .count();
   }
 
+  void sort(EpochStatistics statistics) {
+    editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
+    sorters.sealAll();
+  }
+
   /**
-   * Sorts the rows, and returns when a quorum has synced them.
+   * Returns when a quorum has synced the sorted rows.
    *
    * @param checkpoint called every so often while it waits; it throws to stop waiting
    */
-  void replicate(EpochStatistics statistics, Runnable checkpoint) {
-    editsByTable.forEach((id, edits) -> sort(writes.edit(id).table(), edits, statistics));
+  void replicate(Runnable checkpoint) {
     committer.replicateEpoch(checkpoint);
+  }
+
+  void describeCalls(EpochEvent event) {
+    transport.describeCalls(event);
   }
 
   /** Tells a checkpoint what the epoch is waiting for. */

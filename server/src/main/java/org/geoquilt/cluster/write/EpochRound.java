@@ -58,6 +58,7 @@ final class EpochRound {
   private final Shared shared;
   private final Catalog catalog;
   private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
+  private final EpochEvent event = new EpochEvent();
   private KeyRanges avoided = KeyRanges.NONE;
   private List<SmallLoad> admitted = List.of();
 
@@ -81,6 +82,9 @@ final class EpochRound {
     hasStalled = stall.exists();
     waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
     lastStep = now();
+    event.begin();
+    event.waited =
+        waiting.isEmpty() ? 0 : EpochEvent.millis(System.nanoTime() - waiting.getFirst().arrived);
   }
 
   private long now() {
@@ -118,6 +122,7 @@ final class EpochRound {
             admitted = admit(loads, inFlight, readAfterSenders(loads));
             shared.lacksCatalog().set(false);
             spare = admitted.isEmpty() ? Optional.empty() : shared.spare().take(checked);
+            event.admit = event.lap();
           });
     }
   }
@@ -167,8 +172,12 @@ final class EpochRound {
                     shared.preparation(),
                     transport,
                     shared.room());
+            event.lease = event.lap();
             long stalledAt = now() + STALL.toNanos();
-            epoch.replicate(shared.statistics(), () -> watchForStall(stalledAt));
+            epoch.sort(shared.statistics());
+            event.sort = event.lap();
+            epoch.replicate(() -> watchForStall(stalledAt));
+            event.replicate = event.lap();
             stall = Stall.NONE;
           });
     }
@@ -192,6 +201,7 @@ final class EpochRound {
     if (admitted.isEmpty()) {
       return false;
     }
+    event.queued = event.lap();
     attempt(
         () -> {
           if (now() - lastStep > QuorumWriter.FRESH.toNanos()) {
@@ -202,6 +212,7 @@ final class EpochRound {
                   () -> stateToFollow(yieldToCutover),
                   state -> !shared.spare().isUsableAt(state),
                   this::requireStillFit);
+          event.catalog = event.lap();
           long version = commit.version();
           submissions()
               .forEach(
@@ -212,7 +223,17 @@ final class EpochRound {
           epoch.reportTo(shared.validator());
           epoch.close();
         });
+    record();
     return !failed;
+  }
+
+  private void record() {
+    if (event.isEnabled() && epoch != null) {
+      event.loads = admitted.size();
+      event.committed = !failed;
+      epoch.describeCalls(event);
+      event.commit();
+    }
   }
 
   private EpochState stateToFollow(Runnable yieldToCutover) {

@@ -39,6 +39,7 @@ final class EpochTransport implements Transport {
   private final Map<String, Long> openBytes;
 
   private final Set<String> lagging;
+  private final CallTimes times = new CallTimes();
   private final FetchProgress fetches = new FetchProgress();
   private final Map<String, List<ReplicaRequest>> unsent = new LinkedHashMap<>();
   private final BlockingQueue<List<ReplicaRequest.Report>> reports = new LinkedBlockingQueue<>();
@@ -64,8 +65,10 @@ final class EpochTransport implements Transport {
 
   @Override
   public List<ReplicaRequest.Report> await(Duration limit) {
+    long began = System.nanoTime();
     cutSegments();
     unsent.forEach(this::send);
+    times.noteSent(unsent.size(), began);
     unsent.clear();
     encodedLogs.clear();
     List<List<ReplicaRequest.Report>> arrived = new ArrayList<>();
@@ -136,6 +139,7 @@ final class EpochTransport implements Transport {
     try {
       SegmentProtocol.Held held = client.call(worker, SegmentProtocol.APPEND, append, CALL_LIMIT);
       fetches.note(worker, held);
+      times.noteReply(worker, held.nanos());
       return requests.stream()
           .<ReplicaRequest.Report>map(
               request ->
@@ -182,6 +186,11 @@ final class EpochTransport implements Transport {
   @Override
   public boolean isLagging(String worker) {
     return lagging.contains(worker);
+  }
+
+  @Override
+  public void describeCalls(EpochEvent event) {
+    times.describe(event);
   }
 
   @Override

@@ -14,6 +14,9 @@ final class Submission {
   final SmallLoad load;
   final CompletableFuture<CommitVerdict> verdict = new CompletableFuture<>();
 
+  /** When it arrived, on {@link System#nanoTime}'s scale. */
+  final long arrived = System.nanoTime();
+
   /** How many epochs have ended without a verdict on it. */
   int rounds;
 

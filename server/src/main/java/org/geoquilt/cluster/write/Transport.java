@@ -35,6 +35,9 @@ interface Transport extends AutoCloseable {
     return false;
   }
 
+  /** Adds the times of its calls to the event, if it keeps them. */
+  default void describeCalls(EpochEvent event) {}
+
   /** Asks a worker to delete parts that will never commit. It neither waits nor insists. */
   void retract(String worker, Set<Long> parts);
 
