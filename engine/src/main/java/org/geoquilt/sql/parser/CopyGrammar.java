@@ -116,7 +116,8 @@ final class CopyGrammar {
       if (!CSV_OPTIONS.contains(name) && !OTHER_OPTIONS.contains(name)) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "option \"" + name + "\" not recognized");
       }
-      if (format == Format.BINARY && (name.matches("delimiter|null") || options.flag("header"))) {
+      if ((format == Format.BINARY || format == Format.COLUMNS)
+          && (name.matches("delimiter|null") || options.flag("header"))) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
       }
@@ -149,6 +150,7 @@ final class CopyGrammar {
       case "text" -> Format.TEXT;
       case "csv" -> Format.CSV;
       case "binary" -> Format.BINARY;
+      case "columns" -> Format.COLUMNS;
       default -> throw invalid("COPY format \"" + name + "\" not recognized");
     };
   }

@@ -43,6 +43,9 @@ public final class QueryStatements {
   }
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
+    if (copy.options().isColumns()) {
+      throw SqlException.unsupported("COPY TO in the format columns");
+    }
     PlannedQuery query =
         copy.options().format() == CopyOptions.Format.BACKUP
             ? storedRows(context.table(copy.wholeTable()), context.rights())

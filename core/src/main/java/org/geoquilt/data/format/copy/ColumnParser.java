@@ -68,11 +68,22 @@ final class ColumnParser {
 
   /** Takes a value in the binary format. */
   void decode(int row, byte[] bytes, int from, int to) {
-    Object value = BinaryFormat.read(type, bytes, from, to);
+    accept(
+        row,
+        stored
+            ? StoredValues.decode(type, bytes, from, to)
+            : BinaryFormat.read(type, bytes, from, to));
+  }
+
+  /** Takes a value of the column's type, which has yet to be fitted to the column. */
+  void accept(int row, Object value) {
     if (longs != null) {
       longs[row] = (Long) value;
     } else if (doubles != null) {
       doubles[row] = (Double) value;
+    } else if (stored) {
+      objects[row] = value;
+      StoredValueCheck.checkRestored(column, value);
     } else {
       objects[row] = modifiers.coerce(value);
       StoredValueCheck.check(column, objects[row]);

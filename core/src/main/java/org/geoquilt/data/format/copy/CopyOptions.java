@@ -28,10 +28,22 @@ public record CopyOptions(
     CSV,
     BINARY,
     /** As TEXT, but each value is written exactly, and read as it was stored. */
-    BACKUP
+    BACKUP,
+    /** Blocks of columns, as {@code ColumnBlock} describes them. */
+    COLUMNS,
+    /** As COLUMNS, but each value is read as it was stored. */
+    BACKUP_COLUMNS
+  }
+
+  public boolean isColumns() {
+    return format == Format.COLUMNS || format == Format.BACKUP_COLUMNS;
+  }
+
+  public boolean isBackup() {
+    return format == Format.BACKUP || format == Format.BACKUP_COLUMNS;
   }
 
   public boolean isBinary() {
-    return format == Format.BINARY;
+    return format == Format.BINARY || isColumns();
   }
 }

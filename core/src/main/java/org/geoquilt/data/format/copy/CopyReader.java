@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.geoquilt.data.format.columns.ColumnBlock;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -62,10 +64,12 @@ public final class CopyReader {
    * @param parsers parses full batches of text, on any threads
    */
   public BatchSource read(InputStream input, Executor parsers) {
-    if (isBinary()) {
+    if (options.isColumns()) {
+      return new CopyPipeline(new BlockCutter(this, input), parsers);
+    } else if (isBinary()) {
       return readBinary(new BinaryRowReader(input));
     }
-    return new CopyPipeline(this, new CopyLines(input, options).reader(), parsers);
+    return new CopyPipeline(new LineCutter(this, new CopyLines(input, options).reader()), parsers);
   }
 
   private BatchSource readBinary(BinaryRowReader input) {
@@ -145,8 +149,27 @@ public final class CopyReader {
     return assemble(parsers, lines.size());
   }
 
+  /** The same for a block, whose rows count as the lines after so many. */
+  Batch parse(ColumnBlock block, long linesBefore) {
+    if (block.columns().size() != columns.size()) {
+      throw BinaryRowReader.malformed(
+          "row field count is " + block.columns().size() + ", expected " + columns.size());
+    }
+    List<Vector> fields = new ArrayList<>();
+    for (Column column : columns) {
+      BlockParser parser = new BlockParser(column, options.isBackup());
+      int field = fields.size();
+      try {
+        fields.add(parser.parse(block.types().get(field), block.columns().get(field)));
+      } catch (SqlException error) {
+        throw error.within(where(linesBefore + parser.row() + 1) + ", column " + column.name());
+      }
+    }
+    return assemble(fields, block.rows());
+  }
+
   private ColumnParser[] newParsers(int rows) {
-    boolean stored = options.format() == CopyOptions.Format.BACKUP;
+    boolean stored = options.isBackup();
     return columns.stream()
         .map(column -> new ColumnParser(column, stored, rows))
         .toArray(ColumnParser[]::new);
@@ -179,9 +202,13 @@ public final class CopyReader {
   }
 
   private Batch assemble(ColumnParser[] parsers, int rows) {
+    return assemble(Arrays.stream(parsers).map(parser -> parser.finish(rows)).toList(), rows);
+  }
+
+  private Batch assemble(List<Vector> fields, int rows) {
     Vector[] vectors = new Vector[tableColumns.size()];
-    for (int field = 0; field < parsers.length; field++) {
-      vectors[positions.get(field)] = parsers[field].finish(rows);
+    for (int field = 0; field < fields.size(); field++) {
+      vectors[positions.get(field)] = fields.get(field);
     }
     for (int column = 0; column < vectors.length; column++) {
       if (vectors[column] == null) {
@@ -199,7 +226,7 @@ public final class CopyReader {
         .toList();
   }
 
-  private SqlException located(SqlException error, long line) {
+  SqlException located(SqlException error, long line) {
     return error.context() == null ? error.within(where(line)) : error;
   }
 
