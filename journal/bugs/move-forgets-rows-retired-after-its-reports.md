@@ -11,6 +11,8 @@ Rows that were loaded after the reports, and truncated or dropped before the cut
 
 **Test.** `RetiredLogTest.testMoveWaitsForRowsThatWereLoadedAndRetiredAfterTheReports`, and that seed, which failed without the fix.
 
-**Left.** By reading, history is also excused at keys whose replicas all fail to report in one round, if no live table has rows there.
+**A second way.** History was also excused at keys whose replicas all missed one report, if no live table had rows there. A repair would have fetched it later from the old replicas, but a drain had returned by then, and their disks may be gone.
+Now the keys of a replica that has not answered count in full, until it is written off: after the grace period, by an administrator's rebalance that found it absent, or by the urgent repair of a tile's last replica.
+Waiting for every replica lost, since a lost table that was dropped would again block all moves. `HealingTest.testMoveWaitsForHistoryWhoseReplicasAllMissAReport` failed without the fix.
 
 **Cost.** None that can be measured.

@@ -168,7 +168,8 @@ public final class Node implements AutoCloseable {
 
   /** For a service that must reach its peers even if a link is dead. Workers relay. */
   public PeerRoutes routes() {
-    return new PeerRoutes(client, catalog.members()::workersUp);
+    return new PeerRoutes(
+        client, () -> catalog.members().workersUp().stream().filter(not(name()::equals)).toList());
   }
 
   /** Where the others reach it, also if it was told to take any port. */

@@ -1,5 +1,9 @@
 package org.geoquilt.rpc;
 
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,20 +31,30 @@ public final class PeerRoutes {
   /** After this long without an answer, relays are tried. A busy peer should answer sooner. */
   public static final Duration RELAY_DELAY = Duration.ofSeconds(2);
 
-  private static final int RELAYS_TRIED = 3;
+  private static final int RELAYS_A_WAVE = 3;
+
+  /** A peer that is dead costs no more calls than so many waves of them. */
+  private static final int WAVES = 3;
 
   /** When every peer is slow, the search for relays must not add much to their work. */
-  private static final int MOST_TRIALS = 16 * RELAYS_TRIED;
+  private static final int MOST_TRIALS = 16 * RELAYS_A_WAVE;
 
   private final RpcClient client;
   private final Supplier<List<String>> relays;
+  private final Duration relayDelay;
   private final Map<String, String> lastRoutes = new ConcurrentHashMap<>();
   private final Semaphore trials = new Semaphore(MOST_TRIALS);
 
   /** The supplier names the nodes that may relay. It is asked only when a link seems dead. */
   public PeerRoutes(RpcClient client, Supplier<List<String>> relays) {
+    this(client, relays, RELAY_DELAY);
+  }
+
+  /** Does the same for a caller that tries relays after another delay. */
+  public PeerRoutes(RpcClient client, Supplier<List<String>> relays, Duration relayDelay) {
     this.client = client;
     this.relays = relays;
+    this.relayDelay = relayDelay;
   }
 
   /** Asks a question that is quick and may be repeated, by whichever route answers first. */
@@ -75,7 +89,8 @@ public final class PeerRoutes {
         : Relay.open(client, route, peer, method, request);
   }
 
-  private String lastRoute(String peer) {
+  /** Returns the route that last answered a question, or else the peer's own. */
+  public String lastRoute(String peer) {
     return lastRoutes.getOrDefault(peer, peer);
   }
 
@@ -95,46 +110,57 @@ public final class PeerRoutes {
     private final CompletionService<Arrival<A>> ended =
         new ExecutorCompletionService<>(Thread::startVirtualThread);
     private final List<Future<Arrival<A>>> attempts = new ArrayList<>();
+    private int failed;
 
     Race(String peer, Function<String, A> askBy) {
       this.peer = peer;
       this.askBy = askBy;
     }
 
+    /** Tries further relays whenever all attempts have failed, or none has answered in time. */
     A run() throws InterruptedException {
-      long searchAt = System.nanoTime() + RELAY_DELAY.toNanos();
-      List.of(peer, lastRoute(peer)).stream()
+      Stream.of(peer, lastRoute(peer))
           .distinct()
           .forEach(route -> attempts.add(ended.submit(() -> arrive(route))));
-      int failed = 0;
-      while (failed < attempts.size()) {
-        Future<Arrival<A>> next = ended.poll(searchAt - System.nanoTime(), TimeUnit.NANOSECONDS);
-        if (next == null) {
-          break;
-        } else if (next.state() == Future.State.SUCCESS) {
-          return accept(next.resultNow());
-        }
-        failed++;
+      Optional<Arrival<A>> first = awaitFirst(relayDelay);
+      Iterator<List<String>> waves = first.isEmpty() ? waves() : Collections.emptyIterator();
+      while (first.isEmpty() && waves.hasNext()) {
+        waves.next().forEach(relay -> attempts.add(ended.submit(() -> trial(relay))));
+        first = awaitFirst(relayDelay.dividedBy(2));
       }
-      tryRelays();
-      for (; failed < attempts.size(); failed++) {
-        Future<Arrival<A>> next = ended.take();
-        if (next.state() == Future.State.SUCCESS) {
-          return accept(next.resultNow());
-        }
+      if (first.isEmpty()) {
+        // Each attempt ends at the caller's limit.
+        first = awaitFirst(Duration.ofDays(1));
+      }
+      if (first.isPresent()) {
+        lastRoutes.put(peer, first.get().route);
+        return first.get().answer;
       }
       Throwable direct = attempts.getFirst().exceptionNow();
       Throwables.throwIfUnchecked(direct);
       throw new IllegalStateException(direct);
     }
 
-    private void tryRelays() {
+    /** Returns nothing once all attempts have failed, or the time is over. */
+    private Optional<Arrival<A>> awaitFirst(Duration time) throws InterruptedException {
+      long until = System.nanoTime() + time.toNanos();
+      for (; failed < attempts.size(); failed++) {
+        Future<Arrival<A>> next = ended.poll(until - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (next == null) {
+          break;
+        } else if (next.state() == Future.State.SUCCESS) {
+          return Optional.of(next.resultNow());
+        }
+      }
+      return Optional.empty();
+    }
+
+    private Iterator<List<String>> waves() {
       List<String> others = new ArrayList<>(relays.get());
       others.remove(peer);
       Collections.shuffle(others);
-      others.stream()
-          .limit(RELAYS_TRIED)
-          .forEach(relay -> attempts.add(ended.submit(() -> trial(relay))));
+      return Iterables.partition(Iterables.limit(others, WAVES * RELAYS_A_WAVE), RELAYS_A_WAVE)
+          .iterator();
     }
 
     private Arrival<A> trial(String relay) throws InterruptedException {
@@ -148,11 +174,6 @@ public final class PeerRoutes {
 
     private Arrival<A> arrive(String route) {
       return new Arrival<>(route, askBy.apply(route));
-    }
-
-    private A accept(Arrival<A> arrival) {
-      lastRoutes.put(peer, arrival.route);
-      return arrival.answer;
     }
   }
 }

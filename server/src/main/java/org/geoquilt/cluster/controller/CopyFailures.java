@@ -23,7 +23,10 @@ final class CopyFailures {
 
   private record Incarnation(String worker, long number) {}
 
-  private final Map<Incarnation, Integer> failed = new ConcurrentHashMap<>();
+  /** How many of a worker's orders have failed, and the last of them. */
+  private record Failures(int count, List<Copy> lastOrder) {}
+
+  private final Map<Incarnation, Failures> failed = new ConcurrentHashMap<>();
 
   /** Whether a worker that has answered still lacks some of these rows, and a peer has them. */
   static boolean areOutstanding(String worker, List<Copy> copies, ReplicaReports reports) {
@@ -41,7 +44,10 @@ final class CopyFailures {
   void judge(String worker, List<Copy> order, ReplicaReports after) {
     if (areOutstanding(worker, order, after)) {
       Incarnation fetcher = new Incarnation(worker, after.inventories().get(worker).incarnation());
-      if (failed.merge(fetcher, 1, Integer::sum) == FAILED_ORDERS) {
+      Failures all =
+          failed.merge(
+              fetcher, new Failures(1, order), (before, _) -> new Failures(before.count + 1, order));
+      if (all.count == FAILED_ORDERS) {
         LOG.warn("{} counts as absent, since it fails to fetch rows; its log says why", worker);
       }
     }
@@ -49,8 +55,20 @@ final class CopyFailures {
 
   /** It is so until it restarts or is forgiven. */
   boolean isFailing(Member worker) {
-    return failed.getOrDefault(new Incarnation(worker.name(), worker.incarnation()), 0)
-        >= FAILED_ORDERS;
+    Failures all = failed.get(new Incarnation(worker.name(), worker.incarnation()));
+    return all != null && all.count >= FAILED_ORDERS;
+  }
+
+  /** Forgives the workers that have since got all the rows of their last failed order. */
+  void review(ReplicaReports reports) {
+    failed
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getValue().lastOrder.stream()
+                    .allMatch(
+                        copy ->
+                            reports.held(each.getKey().worker, copy.log()).contains(copy.ranges())));
   }
 
   void forgive(String worker) {

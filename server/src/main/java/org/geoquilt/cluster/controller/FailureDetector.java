@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.HashSet;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,6 +41,9 @@ final class FailureDetector {
   private final LongSupplier nanos;
   private final Map<String, Long> absentSince = new HashMap<>();
 
+  /** The absent workers that an administrator's rebalance has done without. */
+  private final Set<String> deniedGrace = new HashSet<>();
+
   private final LostZones lostZones;
 
   private long urgentRepairsFrom;
@@ -60,6 +64,7 @@ final class FailureDetector {
     for (Member worker : workers) {
       if (worker.up()) {
         absentSince.remove(worker.name());
+        deniedGrace.remove(worker.name());
       } else {
         absentSince.putIfAbsent(worker.name(), now);
       }
@@ -148,10 +153,16 @@ final class FailureDetector {
   /** Of the workers that answer now. */
   EligibleWorkers eligibleNow(Layout layout) {
     members.invalidate();
-    fanOut.retrySilent();
+    fanOut.reviewVerdicts();
     retryFailing(layout, gracePeriod);
     List<Member> workers = poll();
+    deniedGrace.addAll(absentSince.keySet());
     return EligibleWorkers.of(workers, layout.workers(), spared(workers));
+  }
+
+  /** Whether nothing should wait any longer for what only this worker may have. */
+  boolean isWrittenOff(String worker) {
+    return deniedGrace.contains(worker) || isAbsentFor(worker, gracePeriod);
   }
 
   /**

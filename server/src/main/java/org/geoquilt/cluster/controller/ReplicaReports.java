@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,19 +57,25 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
    * no move.
    */
   public List<ChangeLog> requiredLogs(Snapshot snapshot) {
-    return requiredLogs(snapshot, snapshot.version());
+    return requiredLogs(snapshot, snapshot.version(), _ -> false);
   }
 
   /**
    * Does the same for reports that were asked for at an earlier version. They cannot show that a
-   * later change is lost, so a log that has one counts in full.
+   * later change is lost, so a log that has one counts in full. Nor can they show that of the keys
+   * of a replica that has not answered, if that is awaited.
    */
-  List<ChangeLog> requiredLogs(Snapshot snapshot, long reportedAt) {
+  List<ChangeLog> requiredLogs(Snapshot snapshot, long reportedAt, Predicate<String> isAwaited) {
+    KeyRanges unreported =
+        snapshot.layout().workers().stream()
+            .filter(worker -> !inventories.containsKey(worker) && isAwaited.test(worker))
+            .map(worker -> snapshot.layout().rangesByWorker().get(worker))
+            .reduce(KeyRanges.NONE, KeyRanges::union);
     Stream<ChangeLog> past =
         Stream.concat(snapshot.history().logs().stream(), namedVersions(snapshot).stream());
     return Stream.concat(
             snapshot.logs().stream(),
-            past.map(log -> log.version() > reportedAt ? log : whereHeld(log)))
+            past.map(log -> log.version() > reportedAt ? log : whereHeld(log, unreported)))
         .toList();
   }
 
@@ -96,11 +103,11 @@ public record ReplicaReports(Map<String, Inventory> inventories) {
         .anyMatch(layer -> !layer.header().answers(log.version()));
   }
 
-  private ChangeLog whereHeld(ChangeLog log) {
+  private ChangeLog whereHeld(ChangeLog log, KeyRanges unreported) {
     KeyRanges byOne =
         inventories.values().stream()
             .map(inventory -> inventory.held(log))
-            .reduce(KeyRanges.NONE, KeyRanges::union);
+            .reduce(unreported, KeyRanges::union);
     return byOne.equals(KeyRanges.ALL)
         ? log
         : log.within(byOne.union(Inventory.heldTogether(inventories.values(), log)));

@@ -135,7 +135,7 @@ final class TileMover {
           CutoverPriority.update(
               catalog, term, base -> cutOver(base, target, reports, copied.version()));
       Layout ready =
-          Cutover.towards(committed.layout(), target, reports.requiredLogs(copied), reports);
+          Cutover.towards(committed.layout(), target, requiredLogs(reports, copied, copied.version()), reports);
       if (ready.equals(committed.layout())) {
         return ready.equals(target);
       }
@@ -162,12 +162,20 @@ final class TileMover {
           List<Member> workers = catalog.members().workers();
           boolean noneRestarted =
               incarnations(workers).entrySet().containsAll(incarnations.entrySet());
-          List<ChangeLog> all = reports.requiredLogs(base, joined.version());
+          List<ChangeLog> all = requiredLogs(reports, base, joined.version());
           List<ChangeLog> logs = noneRestarted ? logsToProve(all, joined.version()) : all;
           Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
           return new CatalogChange(base.withLayout(safe), workers);
         };
     return CutoverPriority.update(catalog, term, decide).layout();
+  }
+
+  /** A replica that has missed one report may still have history that no other worker has. */
+  private List<ChangeLog> requiredLogs(ReplicaReports reports, Snapshot base, long reportedAt) {
+    return reports.requiredLogs(
+        base,
+        reportedAt,
+        worker -> !detector.isWrittenOff(worker) && !missedAtLastRepair.contains(worker));
   }
 
   private static Map<String, Long> incarnations(List<Member> workers) {
@@ -246,7 +254,7 @@ final class TileMover {
             Cutover.towards(
                 base.layout(),
                 target,
-                reports.requiredLogs(base, reportedAt),
+                requiredLogs(reports, base, reportedAt),
                 reports.of(reporters))),
         reporters);
   }

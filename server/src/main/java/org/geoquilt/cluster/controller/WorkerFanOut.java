@@ -95,11 +95,14 @@ class WorkerFanOut {
     return new ReplicaReports(answers);
   }
 
-  /** Gives the workers that are up, but silent, two more chances to answer in the usual time. */
-  void retrySilent() {
+  /**
+   * Brings the verdicts up to date, for a decision that gives no grace. Workers that are up, but
+   * silent, get two more chances to answer in the usual time.
+   */
+  void reviewVerdicts() {
     for (int chance = 0; chance < 2; chance++) {
       silent.replaceAll((_, _) -> 0);
-      reports();
+      failures.review(reports());
     }
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.controller;
 
+import java.time.InstantSource;
+import org.geoquilt.error.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -73,6 +75,7 @@ class HealingTest implements Replicas {
   private final Map<String, Catalog> sessions = new HashMap<>();
   private final Map<String, Map<Long, KeyRanges>> disks = new ConcurrentHashMap<>();
   private final Set<String> unableToFetch = ConcurrentHashMap.newKeySet();
+  private final Set<String> silentInMoves = ConcurrentHashMap.newKeySet();
   private final Set<String> throttled = ConcurrentHashMap.newKeySet();
   private volatile CountDownLatch throttledCopiesMayEnd = new CountDownLatch(0);
   private volatile boolean stopped;
@@ -140,6 +143,57 @@ class HealingTest implements Replicas {
     pass(GRACE.multipliedBy(5));
     assertThat(layout().workers()).contains("a");
     assertThat(isWhole()).isTrue();
+  }
+
+  @Test
+  void testRebalanceKeepsAWorkerThatHasJustFetchedWhatItFailedToBefore() {
+    place("a", "b", "c", "d");
+    unableToFetch.add("a");
+    disks.get("a").clear();
+    pass(STEP.multipliedBy(3));
+    unableToFetch.clear();
+    pass(STEP);
+    assertThat(isWhole()).isTrue();
+
+    assertThat(reconciler.rebalance()).isTrue();
+
+    assertThat(layout().workers()).contains("a");
+  }
+
+  @Test
+  void testMoveWaitsForHistoryWhoseReplicasAllMissAReport() {
+    dropTheOnlyTableOn("a", "b", "c");
+    List.of("d", "e", "f").forEach(this::join);
+    List.of("a", "b", "c").forEach(worker -> catalog.members().setDraining(worker, true));
+    silentInMoves.addAll(List.of("a", "b", "c"));
+
+    assertThat(reconciler.rebalance()).isFalse();
+    assertThat(layout().workers()).containsExactlyInAnyOrder("a", "b", "c");
+
+    silentInMoves.clear();
+    assertThat(reconciler.rebalance()).isTrue();
+    assertThat(layout().workers()).containsExactlyInAnyOrder("d", "e", "f");
+    assertThat(layout().workers()).allSatisfy(name -> assertThat(disks.get(name)).isNotEmpty());
+  }
+
+  @Test
+  void testMoveDoesNotWaitForHistoryThatIsLostWithItsWorkers() {
+    dropTheOnlyTableOn("a", "b", "c");
+    List.of("a", "b", "c").forEach(worker -> sessions.get(worker).close());
+    List.of("d", "e", "f").forEach(this::join);
+
+    assertThat(reconciler.rebalance()).isTrue();
+    assertThat(layout().workers()).containsExactlyInAnyOrder("d", "e", "f");
+  }
+
+  private void dropTheOnlyTableOn(String... workers) {
+    new HistoryExpiry(catalog, () -> Duration.ofDays(1), InstantSource.system(), nanos::get)
+        .step(false);
+    place(workers);
+    try (Lease write = loader.openWrite()) {
+      loader.update(write, base -> new CatalogChange(base.withoutTable(0)));
+    }
+    assertThat(loader.latest().history().logs()).isNotEmpty();
   }
 
   @Test
@@ -454,6 +508,9 @@ class HealingTest implements Replicas {
 
   @Override
   public Inventory inventory(String worker, long version) {
+    if (version > 0 && silentInMoves.contains(worker)) {
+      throw new SqlException(SqlState.UNAVAILABLE, "no answer");
+    }
     return new Inventory(
         1,
         storedBytes,
