@@ -1,11 +1,14 @@
-# A full disk can strand a merged segment (open)
+# A full disk could strand a merged segment
 
-**Found by** the last independent check of the promises, as a breach of P55.
+**Found by** an independent check of the promises, as a breach of P55.
 
-**How it shows.** If a disk fills between a merge's segment and its list of layers, the segment stays after `DROP TABLE`, until the worker restarts. No row is lost.
+**How it showed.** If a disk filled between a merge's segment and its list of layers, the segment stayed after `DROP TABLE`, until the worker restarted. No row was lost.
 
-**Cause.** `LayerStore.install` keeps the new files if neither list could be written, since a start might find the new one. Nothing deletes them once a later list is written.
+**Cause.** `LayerStore.install` keeps the new files if neither the new list nor the old one could be written, since a start might find the new one. Nothing remembered those files.
 
-**Fix.** None was tried.
+**Fix.** The store remembers them. Its periodic maintenance writes the table's list again, and deletes them once that has succeeded.
+Deleting them at the table's next list would not do, since a table that is dropped before it has any layer never writes one.
 
-**Test.** The case in `faults/cases` shows it. CI does not run it, since it depends on timing.
+**Test.** `UnlistedSegmentsTest.testMergedSegmentThatNoManifestCouldListIsDeleted` failed without the fix. The case in `faults/cases` depends on timing.
+
+**Cost.** None while lists can be written.

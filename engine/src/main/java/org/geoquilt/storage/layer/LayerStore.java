@@ -1,5 +1,7 @@
 package org.geoquilt.storage.layer;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,9 @@ public final class LayerStore {
   final ReentrantLock saving = new ReentrantLock();
 
   private final TimelineFollower timelines;
+
+  /** By storage, the layers that only a manifest whose write failed may list. */
+  private final Map<Long, List<Layer>> inDoubt = new ConcurrentHashMap<>();
 
   private volatile CatalogView catalog;
 
@@ -295,9 +300,33 @@ public final class LayerStore {
     try {
       save(table, next);
     } catch (SqlException e) {
-      save(table, table.synced);
-      added.forEach(this::deleteUnused);
+      inDoubt.computeIfAbsent(table.storage, _ -> new ArrayList<>()).addAll(added);
+      restoreManifest(table);
       throw e;
+    }
+  }
+
+  /** Once the manifest is known to list none of the layers in doubt, their files can go. */
+  private void restoreManifest(TableLayers table) {
+    save(table, table.synced);
+    inDoubt.remove(table.storage).forEach(this::deleteUnused);
+  }
+
+  /** Deletes what installations have left behind that could write no manifest at all. */
+  public void deleteStranded() {
+    for (long storage : inDoubt.keySet()) {
+      saving.lock();
+      try {
+        if (inDoubt.containsKey(storage)) {
+          TableLayers table = set.table(storage);
+          restoreManifest(table);
+          set.removeIfEmpty(table);
+        }
+      } catch (SqlException e) {
+        LOG.debug("the manifest of table {} still cannot be written", storage, e);
+      } finally {
+        saving.unlock();
+      }
     }
   }
 

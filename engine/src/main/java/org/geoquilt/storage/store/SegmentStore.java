@@ -311,6 +311,7 @@ public final class SegmentStore implements AutoCloseable {
   public void maintain() {
     try {
       unlisted.retry();
+      layers.deleteStranded();
     } finally {
       logged.maintain();
     }

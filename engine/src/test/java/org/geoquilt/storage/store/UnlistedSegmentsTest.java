@@ -1,5 +1,10 @@
 package org.geoquilt.storage.store;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.common.io.MoreFiles;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.storage.disk.DiskFile;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -72,6 +77,40 @@ class UnlistedSegmentsTest {
   }
 
   @Test
+  void testMergedSegmentThatNoManifestCouldListIsDeleted() throws IOException {
+    AtomicBoolean isFull = new AtomicBoolean();
+    DiskFile.Opener fillsBeforeTheManifest =
+        (path, options) -> {
+          if (isFull.get() && path.toString().contains(".layers")) {
+            throw new IOException("No space left on device");
+          }
+          return disk.open(path, options);
+        };
+    try (SegmentStore store = open(fillsBeforeTheManifest)) {
+      for (long id = OWN_FILE + 1; id <= OWN_FILE + 2; id++) {
+        TestSegments part = RandomRows.of(new Random(id), 20, 100 * id, true).part(id);
+        store.add(id, out -> part.writeTo(KeyRanges.ALL, out));
+        log = log.with(id, List.of(new PartRef(id, false, KeyRanges.ALL)), List.of());
+      }
+      List<Path> before = MoreFiles.listFiles(directory.resolve("segments"));
+      isFull.set(true);
+      assertThatThrownBy(() -> TestLayers.checkpoint(store, log)).isInstanceOf(SqlException.class);
+      store.maintain();
+      assertThat(MoreFiles.listFiles(directory.resolve("segments")))
+          .as("a start may yet find a manifest that lists it")
+          .hasSizeGreaterThan(before.size());
+
+      isFull.set(false);
+      store.maintain();
+
+      assertThat(MoreFiles.listFiles(directory.resolve("segments"))).hasSameElementsAs(before);
+    }
+    try (SegmentStore store = open()) {
+      assertThat(rowsIn(store)).isEqualTo(100);
+    }
+  }
+
+  @Test
   void testMergedSegmentWhoseManifestIsGoneIsKept() throws IOException {
     Files.delete(directory.resolve("segments/99-" + PartIdentity.NO_CLUSTER + ".layers"));
 
@@ -104,9 +143,13 @@ class UnlistedSegmentsTest {
   }
 
   private SegmentStore open() {
+    return open(disk);
+  }
+
+  private SegmentStore open(DiskFile.Opener files) {
     SegmentStore store =
         SegmentStore.open(
-            new Volume(new WatchedDisk(disk), directory.resolve("segments")), BufferPool.COMMON);
+            new Volume(new WatchedDisk(files), directory.resolve("segments")), BufferPool.COMMON);
     TestLayers.follow(store);
     return store;
   }
