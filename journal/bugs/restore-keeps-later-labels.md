@@ -30,4 +30,6 @@ No rule can do without the operator. `CREATE TABLE aside AS TABLE fixes` and `CR
 **Cost.** Two reads of all labels in a restore, and after its commit one read of each producer and each bucket of labels. A script that restores 9,800 producers in 98 commits took five minutes on a loaded machine. The old labels keep their room in the catalog until it has committed. Producers' and unlabelled loads that it would take back leave `system.loads` even if it fails, so its repetition may ask more.
 A restore into another cluster in use asks about that cluster's own loads whose tables are gone. Loads into a kept table that has had any `UPDATE`, `DELETE` or `TRUNCATE` are asked about too. Asking only about emptied tables was tried first, but it missed rows that were moved from an inbox to a restored table while others stayed.
 
-**Left.** A producer that sends a load while the restore sets it back fails the restore with 40001, but in the moment between that check and the commit it keeps its number.
+**A producer that goes on meanwhile** fails the restore with 40001. At first only the call that sets it back checked that, and a load between that call and the commit overwrote the restore's intent. The producer kept its number, and its lost loads could not be sent again.
+Each attempt to commit now reads those producers again after the head, which every load replaces. The same holds for a producer of the backup that the cluster does not know, and that begins anew meanwhile; it would have stored the backup's loads twice.
+Letting the producer's own commit mark the restore as spoilt would need no memory at the gateway, but a further read in every load. Both tests in `RestoredLabelsTest` whose names end in `JustBeforeItsCommit` failed without the fix.

@@ -159,6 +159,7 @@ record CatalogCommitter(
     List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
     alongside.addAll(AuditLog.store(request.audit()));
     if (change.restores()) {
+      loads.producers().checkTakenBack(lease.id());
       alongside.add(RestoreMarkers.creation(lease.id(), commit.version()));
     }
     return sendAndEnd(commit, lease, change, alongside).map(_ -> load);

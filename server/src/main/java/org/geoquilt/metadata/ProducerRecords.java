@@ -1,6 +1,8 @@
 package org.geoquilt.metadata;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.geoquilt.error.SqlException;
@@ -33,6 +36,9 @@ public final class ProducerRecords {
 
   private final CatalogEntries entries;
   private final LoadTrimmer trimmer;
+
+  /** For each of this node's restores, the producers that it sets, and the version that it saw. */
+  private final Map<Long, Map<String, Long>> decidedAt = new ConcurrentHashMap<>();
 
   ProducerRecords(CatalogEntries entries, LoadTrimmer trimmer) {
     this.entries = entries;
@@ -215,24 +221,49 @@ public final class ProducerRecords {
   }
 
   /**
-   * Lets the commit of an open restore take back the records of these producers. Fails with 40001
-   * if one has gone on since the version at which that was decided.
+   * Lets the commit of an open restore take back the records of these producers. This, or that
+   * commit, fails with 40001 if one has gone on since the version at which that was decided.
    */
   void takeBack(long restore, long version, Set<String> producers) {
+    Set<Long> known = Set.copyOf(decidedAt.keySet());
+    Sets.difference(known, Set.copyOf(entries.numbers(CatalogEntries.WRITES)))
+        .forEach(decidedAt::remove);
+    decidedAt
+        .computeIfAbsent(restore, _ -> new ConcurrentHashMap<>())
+        .putAll(Maps.toMap(producers, _ -> version));
     RestoreMarkers restores = new RestoreMarkers(entries);
     replace(
         producers.stream().map(ProducerRecords::path).toList(),
         stored -> {
-          if (restores.committed(stored).filter(last -> last.getVersion() > version).isPresent()) {
-            throw new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "producer \"%s\" has sent a load during the restore"
-                    .formatted(labelOf(stored).producer()),
-                "Stop the producer, and run the restore again.",
-                null);
-          }
+          restores.committed(stored).ifPresent(last -> requireNoLaterThan(version, last));
           return Optional.of(restores.takingBack(stored, restore, version));
         });
+  }
+
+  /**
+   * Repeats the check of {@link #takeBack} for an attempt to commit the restore. Every load of a
+   * producer replaces the head, so it holds for the head that was read before this call.
+   */
+  void checkTakenBack(long restore) {
+    Map<String, Long> versions = decidedAt.getOrDefault(restore, Map.of());
+    RestoreMarkers restores = new RestoreMarkers(entries);
+    entries
+        .values(
+            versions.keySet().stream().map(ProducerRecords::path).toList(),
+            CatalogProto.Load.parser())
+        .stream()
+        .flatMap(stored -> restores.committed(stored).stream())
+        .forEach(last -> requireNoLaterThan(versions.get(labelOf(last).producer()), last));
+  }
+
+  private static void requireNoLaterThan(long version, CatalogProto.Load last) {
+    if (last.getVersion() > version) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "producer \"%s\" has sent a load during the restore".formatted(labelOf(last).producer()),
+          "Stop the producer, and run the restore again.",
+          null);
+    }
   }
 
   /** Deletes the records that restores have taken back. */

@@ -1,15 +1,14 @@
 package org.geoquilt.rpc;
 
-import java.util.Iterator;
-import java.util.Optional;
-import java.util.stream.Stream;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
@@ -18,6 +17,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Overlay routing: reaches peers in spite of dead links, through a {@link Relay} where need be.

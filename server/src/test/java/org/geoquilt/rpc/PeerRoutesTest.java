@@ -57,7 +57,9 @@ class PeerRoutesTest {
     peer.close();
   }
 
-  /** The relays are drawn at random, so a search that can miss the one would do so in some round. */
+  /**
+   * The relays are drawn at random, so a search that can miss the one would do so in some round.
+   */
   @Test
   void testSearchGoesOnAfterRelaysThatFail() {
     for (int round = 0; round < 50; round++) {

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -255,6 +260,64 @@ class RestoredLabelsTest extends RestoreFixture {
 
     assertThat(positions()).containsExactly("fast|2");
     assertThat(remarks).last().asString().endsWith("send them again: producer:fast:3 to 5");
+  }
+
+  @Test
+  void testRestoreFailsIfAProducerGoesOnJustBeforeItsCommit() throws Exception {
+    sql.run("CREATE TABLE fixes (n int); CREATE TABLE kept (n int)");
+    load("producer:late:1");
+    trip.backUp(backup);
+    load("producer:late:2");
+    sql.run("DROP TABLE kept; DROP TABLE fixes");
+
+    assertRestoreFailsBeside("producer:late:3");
+    assertThat(positions()).contains("late|3");
+  }
+
+  @Test
+  void testRestoreFailsIfAProducerOfTheBackupBeginsAnewJustBeforeItsCommit() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    load("producer:late:1");
+    load("producer:late:2");
+    trip.backUp(backup);
+    sql.run("DROP TABLE fixes");
+    sql.run("CALL system.forget_producer('late')");
+
+    assertRestoreFailsBeside("producer:late:1");
+    assertThat(positions()).contains("late|1");
+  }
+
+  /** The load commits once the restore has stored its labels, and before it sends anything else. */
+  private void assertRestoreFailsBeside(String label) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      InvocationHandler overtaken =
+          (_, method, arguments) -> {
+            if (method.getName().equals("commit") && hasRestoredTable(connection)) {
+              sql.run("CREATE TABLE other (n int)");
+              load(label, "other");
+            }
+            try {
+              return method.invoke(connection, arguments);
+            } catch (InvocationTargetException failure) {
+              throw failure.getCause();
+            }
+          };
+      Restore restore =
+          new Restore(Reflection.newProxy(Connection.class, overtaken), backup, _ -> {});
+
+      assertThatThrownBy(
+              () ->
+                  restore.run(RestoreSelection.EVERYTHING, new LoadVerdicts(Set.of(), Set.of("*"))))
+          .hasMessageContaining("producer \"late\" has sent a load during the restore");
+    }
+  }
+
+  private static boolean hasRestoredTable(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet found =
+            statement.executeQuery("SELECT 1 FROM pg_class WHERE relname = 'fixes'")) {
+      return found.next();
+    }
   }
 
   @Test

@@ -64,7 +64,9 @@ final class LaterLoads {
   private final List<String> toSendAgain = new ArrayList<>();
   private final List<SavedLabel> plain;
   private final Map<String, SavedLabel> positions = new TreeMap<>();
-  private String version;
+
+  /** The version that the decisions rest on. It is 0 in a cluster without any label. */
+  private String version = "0";
 
   private LaterLoads(List<SavedLabel> saved, LoadVerdicts verdicts) {
     this.verdicts = verdicts;
@@ -106,6 +108,12 @@ final class LaterLoads {
     }
     loads.decideLabels(labels);
     loads.readGivenNumbers(producers.keySet());
+    // The restore must fail if one of the backup's other producers begins anew before its commit.
+    Sets.difference(loads.positions.keySet(), producers.keySet())
+        .forEach(
+            name ->
+                loads.freedProducers.add(
+                    name + ":" + (numberOf(loads.positions.get(name).label()) + 1)));
     producers.forEach(loads::decideProducer);
     loads.requireSettled();
     return loads;

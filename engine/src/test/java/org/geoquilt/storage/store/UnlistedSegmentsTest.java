@@ -1,23 +1,23 @@
 package org.geoquilt.storage.store;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.google.common.io.MoreFiles;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.storage.disk.DiskFile;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.buffer.BufferPool;
+import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.FaultyDisk;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;

@@ -46,7 +46,9 @@ final class CopyFailures {
       Incarnation fetcher = new Incarnation(worker, after.inventories().get(worker).incarnation());
       Failures all =
           failed.merge(
-              fetcher, new Failures(1, order), (before, _) -> new Failures(before.count + 1, order));
+              fetcher,
+              new Failures(1, order),
+              (before, _) -> new Failures(before.count + 1, order));
       if (all.count == FAILED_ORDERS) {
         LOG.warn("{} counts as absent, since it fails to fetch rows; its log says why", worker);
       }
@@ -68,7 +70,9 @@ final class CopyFailures {
                 each.getValue().lastOrder.stream()
                     .allMatch(
                         copy ->
-                            reports.held(each.getKey().worker, copy.log()).contains(copy.ranges())));
+                            reports
+                                .held(each.getKey().worker, copy.log())
+                                .contains(copy.ranges())));
   }
 
   void forgive(String worker) {

@@ -1,9 +1,9 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.HashSet;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

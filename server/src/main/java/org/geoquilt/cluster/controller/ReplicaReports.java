@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.NamedSnapshot;
 import org.geoquilt.catalog.Snapshot;

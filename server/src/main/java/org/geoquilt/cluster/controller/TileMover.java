@@ -135,7 +135,8 @@ final class TileMover {
           CutoverPriority.update(
               catalog, term, base -> cutOver(base, target, reports, copied.version()));
       Layout ready =
-          Cutover.towards(committed.layout(), target, requiredLogs(reports, copied, copied.version()), reports);
+          Cutover.towards(
+              committed.layout(), target, requiredLogs(reports, copied, copied.version()), reports);
       if (ready.equals(committed.layout())) {
         return ready.equals(target);
       }

@@ -1,12 +1,11 @@
 package org.geoquilt.cluster.controller;
 
-import java.time.InstantSource;
-import org.geoquilt.error.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +26,7 @@ import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;

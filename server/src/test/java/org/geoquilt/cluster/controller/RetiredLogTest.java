@@ -81,11 +81,17 @@ class RetiredLogTest {
 
     assertThat(
             Cutover.towards(
-                layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 9, _ -> true), reports))
+                layout("giver"),
+                layout("taker"),
+                reports.requiredLogs(snapshot, 9, _ -> true),
+                reports))
         .isEqualTo(layout("giver"));
     assertThat(
             Cutover.towards(
-                layout("giver"), layout("taker"), reports.requiredLogs(snapshot, 10, _ -> true), reports))
+                layout("giver"),
+                layout("taker"),
+                reports.requiredLogs(snapshot, 10, _ -> true),
+                reports))
         .as("rows that later reports do not show are lost")
         .isEqualTo(layout("taker"));
   }
