@@ -21,12 +21,12 @@ final class QueryEvent extends Event {
   long workersCpu;
   long gatewayCpu;
 
-  static void record(QueryStatus status) {
+  static void record(QueryStatus status, long ageNanos) {
     QueryEvent event = new QueryEvent();
     if (event.isEnabled()) {
       event.query = status.id();
       event.sql = status.sql().substring(0, Math.min(status.sql().length(), SQL_CHARACTERS));
-      event.elapsed = Math.round(1e3 * status.elapsedMillis());
+      event.elapsed = ageNanos / 1000;
       event.workersCpu = Math.round(1e3 * status.cpuMillis());
       event.gatewayCpu = Math.round(1e3 * status.gatewayCpuMillis());
       event.commit();

@@ -151,7 +151,7 @@ final class RunningQuery implements Query, QueryLog.Entry {
     } finally {
       unregister.run();
       scope.leaveAdmission();
-      QueryEvent.record(finalStatus);
+      QueryEvent.record(finalStatus, scope.queryAgeNanos());
     }
   }
 
