@@ -1,11 +1,13 @@
 package org.geoquilt.node;
 
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -68,29 +70,38 @@ public final class DressRehearsal {
 
   private final Node node;
   private final Demand demand;
+  private final CountDownLatch stopping = new CountDownLatch(1);
   private volatile Duration seenWork = Duration.ZERO;
 
-  private DressRehearsal(Node node, Demand demand) {
+  DressRehearsal(Node node, Demand demand) {
     this.node = node;
     this.demand = demand;
   }
 
   /** Returns at once. Call it once in a process, for a node that serves. */
   public static void schedule(Node node, Demand demand) {
-    Thread.ofPlatform().daemon().name("rehearsal").start(new DressRehearsal(node, demand)::attempt);
+    DressRehearsal rehearsal = new DressRehearsal(node, demand);
+    rehearsal.start(rehearsal::awaitCue);
   }
 
-  private void attempt() {
+  /** Rehearses in a thread of its own, once the cue has returned true. */
+  void start(BooleanSupplier cue) {
+    Thread thread = Thread.ofPlatform().daemon().name("rehearsal").start(() -> attempt(cue));
+    // The process must not end before the miniature cluster has deleted its files.
+    node.finishesBy(
+        grace -> {
+          stopping.countDown();
+          Uninterruptibles.joinUninterruptibly(thread, grace);
+        });
+  }
+
+  private void attempt(BooleanSupplier cue) {
     try {
       Path directory = node.path("rehearsal");
       MiniatureCluster.delete(directory);
-      Cue cue = Cue.valueOf(System.getProperty(CUE_PROPERTY, Cue.START.name()));
-      if (cue == Cue.NEVER
-          || Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
-          || Boolean.getBoolean(WorkerWarmUp.SKIP_PROPERTY)) {
+      if (!cue.getAsBoolean()) {
         return;
       }
-      await(cue);
       long began = System.nanoTime();
       Runnable checkpoint =
           () -> {
@@ -114,13 +125,21 @@ public final class DressRehearsal {
     }
   }
 
-  private void await(Cue cue) {
+  /** Returns false if this node does not rehearse. */
+  private boolean awaitCue() {
+    Cue cue = Cue.valueOf(System.getProperty(CUE_PROPERTY, Cue.START.name()));
+    if (cue == Cue.NEVER
+        || Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
+        || Boolean.getBoolean(WorkerWarmUp.SKIP_PROPERTY)) {
+      return false;
+    }
     do {
       pause(PAUSE);
     } while (cue == Cue.LARGE_TABLES && !demand.hasLargeTables.getAsBoolean());
     for (giveWayToUsers(); !IdleCores.areSpare(); giveWayToUsers()) {
       pause(PAUSE);
     }
+    return true;
   }
 
   /** The compilers' threads count as load, so this also lets them catch up. */
@@ -144,7 +163,9 @@ public final class DressRehearsal {
   }
 
   private void pause(Duration time) {
-    require(node.pause(time), "the node is stopping");
+    require(
+        !Uninterruptibles.awaitUninterruptibly(stopping, time) && node.pause(Duration.ZERO),
+        "the node is stopping");
   }
 
   private static void require(boolean mayGoOn, String otherwise) {

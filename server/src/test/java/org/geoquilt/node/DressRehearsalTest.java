@@ -3,8 +3,11 @@ package org.geoquilt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,5 +46,31 @@ class DressRehearsalTest {
             () -> DressRehearsal.run(home.resolve("a"), Optional.empty(), 2, stopSoon, () -> {}))
         .isInstanceOf(CancellationException.class);
     assertThat(home).isEmptyDirectory();
+  }
+
+  @Test
+  void testStoppedNodeLeavesNoRehearsalBehind() throws Exception {
+    HostAndPort address = HostAndPort.fromParts("127.0.0.1", 0);
+    NodeOptions options =
+        new NodeOptions(
+            "a",
+            home,
+            new InetSocketAddress(address.getHost(), 0),
+            address,
+            "zone",
+            "memory",
+            Optional.empty(),
+            Relocation.NONE);
+    try (Node node = new Node(options)) {
+      new DressRehearsal(node, new DressRehearsal.Demand(() -> Duration.ZERO, () -> true))
+          .start(() -> true);
+      while (!Files.exists(home.resolve("rehearsal/rehearsal-worker-1"))) {
+        Thread.sleep(10);
+      }
+
+      node.finishWork(Duration.ofMinutes(5));
+
+      assertThat(home.resolve("rehearsal")).doesNotExist();
+    }
   }
 }

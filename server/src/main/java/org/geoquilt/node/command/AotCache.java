@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.cluster.warmup.IdleCores;
@@ -31,8 +32,18 @@ import org.slf4j.LoggerFactory;
 public record AotCache(Path file) {
   private static final String VARIABLE = "GEOQUILT_AOT_FILE";
 
-  /** The JDK would also keep its call adapters, which suit only the processor that made them. */
-  private static final String NO_MACHINE_CODE = "-XX:-AOTAdapterCaching";
+  /**
+   * The training gets these too, so a JDK that does not know one of them never has a cache, and its
+   * nodes still start.
+   */
+  private static final List<String> DIAGNOSTIC_OPTIONS =
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions",
+          // The JDK would also keep its call adapters, which suit only the processor that made them.
+          "-XX:-AOTAdapterCaching",
+          // A method that the training seldom called would wait 100 or 250 times as long for C2.
+          "-XX:Tier0ProfileDelayFactor=1",
+          "-XX:Tier2ProfileDelayFactor=1");
 
   /** The training takes about two cores and 1.5 GiB, which a smaller machine cannot spare. */
   private static final int LEAST_PROCESSORS = 4;
@@ -53,14 +64,15 @@ public record AotCache(Path file) {
     if (!Files.isRegularFile(file)) {
       return List.of();
     }
-    return List.of(
+    List<String> options = new ArrayList<>(DIAGNOSTIC_OPTIONS);
+    Collections.addAll(
+        options,
         "-XX:AOTCache=" + file,
         // Without the checksums, a damaged cache would crash the JVM.
         "-XX:+VerifySharedSpaces",
         // At a random address, each process would have to copy the cache to patch it.
-        "-XX:+UnlockDiagnosticVMOptions",
-        "-XX:ArchiveRelocationMode=0",
-        NO_MACHINE_CODE);
+        "-XX:ArchiveRelocationMode=0");
+    return options;
   }
 
   /**
@@ -132,8 +144,8 @@ public record AotCache(Path file) {
     Path draft = Files.createDirectory(scratch).resolve("draft.aot");
     Path log = scratch.resolve("log");
     List<String> options = new ArrayList<>(JvmSize.trainingOptions());
-    options.addAll(
-        List.of("-XX:AOTCacheOutput=" + draft, "-XX:+UnlockDiagnosticVMOptions", NO_MACHINE_CODE));
+    options.addAll(DIAGNOSTIC_OPTIONS);
+    options.add("-XX:AOTCacheOutput=" + draft);
     Process training =
         jvm(options, AotTraining.class, scratch.toString()).redirectOutput(log.toFile()).start();
     boolean made =
