@@ -35,7 +35,9 @@ public record Feed(Atlas atlas) {
   /** The sightings of a load. Loads with even numbers lie in one place, the others anywhere. */
   public List<Sighting> sightings(int load) {
     SplitMix64 random = atlas.random(Land.Stream.FEED, load);
-    long count = (FEWEST_ROWS + random.below(MOST_ROWS - FEWEST_ROWS + 1)) / atlas.feedThinning();
+    long drawn = (FEWEST_ROWS + random.below(MOST_ROWS - FEWEST_ROWS + 1)) / atlas.feedThinning();
+    // If corrections could delete every row, the load would look as if it had never been stored.
+    long count = Math.max(drawn, CORRECTABLE_PER_LOAD + 1);
     Sighting centre = atlas.sighting(firstId(load));
     List<Sighting> rows = new ArrayList<>();
     for (long id = centre.id(); id < centre.id() + count; id++) {

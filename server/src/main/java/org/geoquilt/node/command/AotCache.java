@@ -39,7 +39,8 @@ public record AotCache(Path file) {
   private static final List<String> DIAGNOSTIC_OPTIONS =
       List.of(
           "-XX:+UnlockDiagnosticVMOptions",
-          // The JDK would also keep its call adapters, which suit only the processor that made them.
+          // The JDK would also keep its call adapters, which suit only the processor that made
+          // them.
           "-XX:-AOTAdapterCaching",
           // A method that the training seldom called would wait 100 or 250 times as long for C2.
           "-XX:Tier0ProfileDelayFactor=1",
