@@ -24,6 +24,11 @@ public final class PastSnapshot {
   /** No id of a storage has this bit. */
   private static final long PAST = 1L << 61;
 
+  /** Nor has it any of the nine bits below that. */
+  private static final int STATE_SHIFT = 52;
+
+  private static final int MOST_STATES = 500;
+
   /** The rows of a storage between two truncations. */
   private record Generation(long storage, long floor) {
     Generation(Table table) {
@@ -292,16 +297,35 @@ public final class PastSnapshot {
         ids.stream()
             .filter(PastSnapshot::isPast)
             .flatMap(id -> definitions.table(id).stream())
+            .map(this::withRows)
+            .toList();
+    return addUnnamed(snapshot, tables);
+  }
+
+  /** Adds tables that plans can scan by their ids, and that no name means. */
+  public static Snapshot addUnnamed(Snapshot snapshot, List<Table> tables) {
+    List<Table> unnamed =
+        tables.stream()
             .map(
                 table ->
-                    withRows(table)
+                    table
                         .withRules(List.of())
                         .withIdentity(table.identity().withOid(table.id()).inSchema(table.id())))
             .toList();
-    return snapshot.withNamespace(snapshot.namespace().replace(List.of(), tables));
+    return snapshot.withNamespace(snapshot.namespace().replace(List.of(), unnamed));
   }
 
-  private Table withRows(Table table) {
+  /** Returns the id of a further state of a storage. Numbers begin with 1. */
+  public static long idOfState(long storage, int number) {
+    if (number > MOST_STATES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a statement can read at most " + MOST_STATES + " different sets of changed rows");
+    }
+    return PAST | (long) number << STATE_SHIFT | storage;
+  }
+
+  Table withRows(Table table) {
     Table holder = latestRows.get(new Generation(table));
     if (holder == null) {
       throw new SqlException(

@@ -40,7 +40,8 @@ final class ChangeMessages {
         keys(header.getFootprintList()),
         changes,
         List.of(),
-        Lists.transform(header.getAddedColumnsList(), ChangeMessages::addedColumn));
+        Lists.transform(header.getAddedColumnsList(), ChangeMessages::addedColumn),
+        Optional.empty());
   }
 
   private static CatalogProto.ChangeLog.AddedColumn message(AddedColumn column) {

@@ -29,6 +29,11 @@ public interface NameEnvironment {
         .orElse(this);
   }
 
+  /** Is empty where the changes between versions cannot be read. */
+  default Optional<TableVersions> versions() {
+    return Optional.empty();
+  }
+
   default SearchPath searchPath() {
     return SearchPath.PUBLIC;
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -111,8 +112,9 @@ record PastTable(PastSnapshot past, Table then) {
    * have changed any value.
    *
    * @param policies filters a scan that has today's columns and then the ids
+   * @param compared may leave out rows of today's table that cannot be among them
    */
-  Plan unchangedRows(BiFunction<Plan, Table, Plan> policies, NameEnvironment environment) {
+  Plan unchangedRows(BiFunction<Plan, Table, Plan> policies, UnaryOperator<Table> compared, NameEnvironment environment) {
     Table today =
         today()
             .filter(table -> table.id() == then.log().storage())
@@ -124,7 +126,7 @@ record PastTable(PastSnapshot past, Table then) {
     Plan earlier = BoundTable.whole(then).scan(Scan.CONCEALED);
     boolean hasSameColumns = today.columnIds().ids().equals(then.columnIds().ids());
     Plan candidates = hasSameColumns ? policies.apply(earlier, today) : earlier;
-    Plan present = BoundTable.whole(today).scan(Scan.CONCEALED);
+    Plan present = BoundTable.whole(compared.apply(today)).scan(Scan.CONCEALED);
     if (mayHaveLostRows(today)) {
       Plan gone =
           PlanBuilder.project(joinById(JoinKind.ANTI, candidates, present), List.of(Expr.TRUE));
@@ -151,7 +153,7 @@ record PastTable(PastSnapshot past, Table then) {
         List.of());
   }
 
-  private static Plan joinById(JoinKind kind, Plan rows, Plan others) {
+  static Plan joinById(JoinKind kind, Plan rows, Plan others) {
     Plan ids = PlanBuilder.project(others, List.of(PlanBuilder.lastColumn(others)));
     Expr otherId = PlanBuilder.columns(ids.types(), PlanBuilder.width(rows)).getFirst();
     return new Join(kind, rows, ids, Expressions.call("=", PlanBuilder.lastColumn(rows), otherId));

@@ -75,8 +75,9 @@ record QueryPlanner(
   }
 
   private RelationalAlgebra algebra(Statement.Query query, boolean updates) {
+    Statement.Query inlined = bindings.functions().inlineQueries(query);
     List<Token> tokens =
-        RecursiveQuery.resolve(bindings.functions().inlineQueries(query), this).tokens();
+        RecursiveQuery.resolve(new ChangeCalls(this).resolve(inlined), this).tokens();
     bindings.parameters().beginQuery();
     RelationalAlgebra algebra =
         AlgebraCache.SHARED.algebra(tokens, updates, bindings, this::tablesOf);

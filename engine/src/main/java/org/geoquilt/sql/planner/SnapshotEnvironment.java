@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.catalog.PastSnapshot;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Sequence;
@@ -11,8 +12,12 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 
 /** A statement's environment with another snapshot, such as today's for a query of the past. */
-record SnapshotEnvironment(NameEnvironment statement, Snapshot snapshot)
+record SnapshotEnvironment(NameEnvironment statement, Snapshot snapshot, Optional<PastSnapshot> past)
     implements NameEnvironment {
+  SnapshotEnvironment(NameEnvironment statement, Snapshot snapshot) {
+    this(statement, snapshot, Optional.empty());
+  }
+
   @Override
   public SearchPath searchPath() {
     return statement.searchPath();

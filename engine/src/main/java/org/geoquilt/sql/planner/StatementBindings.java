@@ -59,6 +59,7 @@ final class StatementBindings implements Bindings {
   private final Map<TableName, List<String>> keys = new HashMap<>();
   private final Map<TableName, BoundTable> stored = new HashMap<>();
   private final Map<TableName, ViewQuery> views = new HashMap<>();
+  private final Map<TableName, Optional<ChangedRows>> changes = new HashMap<>();
   private final SchemaQualifiers qualifiers = new SchemaQualifiers();
   private final Map<CallMeaning.Literal, Expr.Constant> literals = new HashMap<>();
 
@@ -182,6 +183,19 @@ final class StatementBindings implements Bindings {
     relations.put(name, BoundRelation.of(columns, ColumnNames.ROW_ID, () -> rows));
   }
 
+  /** Returns a new name for a table's changed rows, which are absent if it is only described. */
+  TableName bindChanges(String label, Table table, Optional<ChangedRows> rows) {
+    TableName name = new TableName("pg_changes_" + changes.size(), label);
+    changes.put(name, rows);
+    relations.put(name, stored(name, BoundTable.whole(table)));
+    return name;
+  }
+
+  /** Whether the query is that of a view or a policy. */
+  boolean isStoredText() {
+    return viewDepth > 0;
+  }
+
   /**
    * Plans with these bindings; or, if that is refused, with new ones that inline its functions or
    * whose clock stands still.
@@ -286,8 +300,12 @@ final class StatementBindings implements Bindings {
   public boolean mayFollowPlaces(Plan rows) {
     return withRows
         && ReferencedTables.of(rows).stream()
-            .flatMap(id -> environment.snapshot().table(id).stream())
+            .flatMap(id -> environment.snapshot().table(id).or(() -> changedTable(id)).stream())
             .anyMatch(table -> Column.tiledAmong(table.columns()) >= 0);
+  }
+
+  private Optional<Table> changedTable(long id) {
+    return environment.versions().flatMap(versions -> versions.registered(id));
   }
 
   /** False if the statement is only being described. */
@@ -416,7 +434,11 @@ final class StatementBindings implements Bindings {
     if (!stored.containsKey(table)) {
       return rows(table);
     }
-    Plan rows = access.rows(stored.get(table), mention, this);
+    Plan rows =
+        changes
+            .getOrDefault(table, Optional.empty())
+            .map(some -> some.withoutSpared(access.of(some).rows(stored.get(table), mention, this)))
+            .orElseGet(() -> access.rows(stored.get(table), mention, this));
     checkIsPopulated(stored.get(table).table());
     return rows;
   }

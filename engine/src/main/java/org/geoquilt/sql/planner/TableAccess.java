@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.catalog.PastSnapshot;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -68,6 +70,9 @@ final class TableAccess {
 
   private Policy.Command targetCommand;
 
+  /** Gives the part of today's table in which the rows that are read of its past can be left. */
+  private UnaryOperator<Table> remaining = UnaryOperator.identity();
+
   TableAccess(NameEnvironment environment, StatementRights rights) {
     this(
         environment,
@@ -114,6 +119,17 @@ final class TableAccess {
       inner.readsAsInvoker =
           rights.current(view).protection().has(Protection.Option.SECURITY_INVOKER);
     }
+    return inner;
+  }
+
+  /** Returns this query's access to some rows of the past. */
+  TableAccess of(ChangedRows rows) {
+    PastSnapshot past = rows.version();
+    NameEnvironment then =
+        new SnapshotEnvironment(environment, past.definitions(), Optional.of(past));
+    TableAccess inner = new TableAccess(then, rights, role, expanding, concealed, reads, earlier);
+    inner.uses = uses;
+    inner.remaining = rows::remainingIn;
     return inner;
   }
 
@@ -396,7 +412,7 @@ final class TableAccess {
     }
     return PolicyConditions.of(authority(), table).passesAllOf(PolicyConditions.NONE)
         ? unfiltered(bound, name, mention)
-        : columnsOf(bound, past.get().unchangedRows(policies, environment));
+        : columnsOf(bound, past.get().unchangedRows(policies, remaining, environment));
   }
 
   /** Returns the rows of a table from which no policy hides any, though a view may. */
@@ -406,7 +422,7 @@ final class TableAccess {
             past ->
                 (!role.equals(rights.role()) && !statementCanReadAll(bound.table()))
                     || !past.wasReadable(rights, () -> namedColumns(bound, mention)))
-        .map(past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, environment)))
+        .map(past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, remaining, environment)))
         .orElseGet(() -> bound.scan(name));
   }
 

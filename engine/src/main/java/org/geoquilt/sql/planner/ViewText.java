@@ -38,6 +38,7 @@ public final class ViewText {
 
   /** What a new view's query reads. A name that means nothing yet is left unbound. */
   public static List<ViewSource> bind(Statement.Query query, NameEnvironment environment) {
+    ChangeCalls.requireNoneIn(query.tokens());
     NameResolver names = environment.names();
     List<ViewSource> sources = new ArrayList<>();
     for (TableName name : TableReferences.namesIn(query.tokens())) {

@@ -2,6 +2,7 @@ package org.geoquilt.storage.layer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.geoquilt.storage.PartRef;
  * @param footprint the same for all committed changes. It contains the footprint of the base
  * @param changes in order. An {@linkplain #abridged abridged} log has only the last few
  * @param addedColumns the last columns of the table, in order, which older segments may lack
+ * @param delta present if the log names only some of those rows, or only deleted ones
  */
 public record ChangeLog(
     long storage,
@@ -35,7 +37,8 @@ public record ChangeLog(
     KeyRanges footprint,
     List<Change> changes,
     List<PartRef> pending,
-    List<AddedColumn> addedColumns) {
+    List<AddedColumn> addedColumns,
+    Optional<Delta> delta) {
   private static final int MOST_FOOTPRINT_RANGES = 32;
 
   /** An abridged log names at most so many committed parts. */
@@ -70,7 +73,8 @@ public record ChangeLog(
         footprint,
         changes,
         pending,
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   public ChangeLog withAddedColumns(List<AddedColumn> others) {
@@ -84,7 +88,8 @@ public record ChangeLog(
         footprint,
         changes,
         pending,
-        others);
+        others,
+        delta);
   }
 
   /** Returns the ids that a new segment of the table gives its columns. */
@@ -113,7 +118,7 @@ public record ChangeLog(
         footprint,
         changes,
         parts,
-        addedColumns);
+        addedColumns,        delta);
   }
 
   public ChangeLog inTimeline(int other) {
@@ -127,7 +132,7 @@ public record ChangeLog(
         footprint,
         changes,
         pending,
-        addedColumns);
+        addedColumns,        delta);
   }
 
   /** The same log, with a footprint that does not tell where its rows lie. */
@@ -144,7 +149,7 @@ public record ChangeLog(
             KeyRanges.ALL,
             changes,
             pending,
-            addedColumns);
+            addedColumns,            delta);
   }
 
   /** The same log, as if it had no rows outside these keys. */
@@ -159,7 +164,7 @@ public record ChangeLog(
         footprint.intersection(keys),
         changes,
         pending,
-        addedColumns);
+        addedColumns,        delta);
   }
 
   private ChangeLog listing(List<Change> some) {
@@ -173,7 +178,7 @@ public record ChangeLog(
         footprint,
         some,
         pending,
-        addedColumns);
+        addedColumns,        delta);
   }
 
   /** Whether it names no row and no tombstone. */
@@ -198,7 +203,7 @@ public record ChangeLog(
             Stream.concat(begun.attached().stream(), attached.stream()).toList()));
     KeyRanges wider = footprint.union(all.getLast().footprint()).coarsen(MOST_FOOTPRINT_RANGES);
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns);
+        storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns, delta);
   }
 
   /** Names only what the changes after this version did. The log must not be abridged. */
@@ -216,7 +221,42 @@ public record ChangeLog(
         around(unlisted, later),
         later,
         pending,
-        addedColumns);
+        addedColumns,        delta);
+  }
+
+  /** Names the rows that it has and that it lacked at an earlier version of the catalog. */
+  public ChangeLog addedSince(long earlier) {
+    ChangeLog later = after(at(earlier).version);
+    return later.marked(new Delta(false, later.floor));
+  }
+
+  /** Names the rows that it had at an earlier version of the catalog, and has lost since. */
+  public ChangeLog removedSince(long earlier) {
+    ChangeLog then = at(earlier);
+    KeyRanges keys = deletedSince(then).coarsen(MOST_FOOTPRINT_RANGES);
+    return keys.isEmpty() || then.version == floor || then.version == version
+        ? after(version)
+        : within(keys).marked(new Delta(true, then.version));
+  }
+
+  private ChangeLog marked(Delta part) {
+    return new ChangeLog(
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        version,
+        footprint,
+        changes,
+        pending,
+        addedColumns,
+        Optional.of(part));
+  }
+
+  /** Returns the earliest version of the table whose rows it may name. */
+  long earliestRead() {
+    return delta.filter(Delta::removed).map(Delta::since).orElse(version);
   }
 
   /** The log as it was at an earlier version of the catalog, but no earlier than its base. */
@@ -233,7 +273,7 @@ public record ChangeLog(
         footprint,
         kept,
         List.of(),
-        addedColumns);
+        addedColumns,        delta);
   }
 
   /** The log as it was at any version from its floor on, even one before its base. */
@@ -251,7 +291,7 @@ public record ChangeLog(
             baseFootprint,
             List.of(),
             List.of(),
-            addedColumns);
+            addedColumns,            delta);
   }
 
   /** Names the same rows, without listing the changes up to this version. */
@@ -268,7 +308,7 @@ public record ChangeLog(
         footprint,
         changesAfter(through),
         pending,
-        addedColumns);
+        addedColumns,        delta);
   }
 
   private static KeyRanges around(KeyRanges keys, List<Change> changes) {

@@ -1,5 +1,6 @@
 package org.geoquilt.storage.layer;
 
+import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
@@ -74,6 +75,20 @@ public record Layer(KeyRanges keys, LayerHeader header, List<Piece> pieces) {
     return Iterables.any(pieces, isDead::test)
         ? storedAs(pieces.stream().filter(isDead.negate()).toList())
         : this;
+  }
+
+  /** Keeps the rows up to this version, and the tombstones after it. */
+  Layer removalsAfter(long version) {
+    List<Piece> kept = new ArrayList<>();
+    for (Piece piece : pieces) {
+      boolean isLater = piece.part().tombstones();
+      if (from() < version && version < through()) {
+        (isLater ? piece.cut(version, Long.MAX_VALUE) : piece.cut(0, version)).ifPresent(kept::add);
+      } else if (isLater == (version <= from())) {
+        kept.add(piece);
+      }
+    }
+    return storedAs(kept);
   }
 
   /** The pieces that queries of the present read. */

@@ -80,6 +80,7 @@ public final class LayerMap {
         disk.layers(log.storage()).stream()
             .filter(layer -> layer.through() > log.floor() && layer.from() < log.version())
             .filter(layer -> layer.header().answers(log.version()))
+            .filter(layer -> layer.header().answers(log.earliestRead()))
             .sorted(Comparator.comparingLong(layer -> Math.max(layer.from(), log.floor())))
             .toList();
   }
@@ -94,8 +95,12 @@ public final class LayerMap {
     KeyRanges hopeless = log.baseFootprint().minus(layered);
     Cover committed = cover(log.footprint().minus(hopeless), log.floor(), log.version());
     KeyRanges held = committed.held.union(KeyRanges.ALL.minus(log.footprint()));
+    long earliest = log.earliestRead();
     List<Layer> slices =
-        committed.slices.stream().map(slice -> slice.withoutDeletedBy(log.version())).toList();
+        committed.slices.stream()
+            .map(slice -> slice.withoutDeletedBy(earliest))
+            .map(slice -> earliest < log.version() ? slice.removalsAfter(earliest) : slice)
+            .toList();
     if (log.pending().isEmpty()) {
       return new Cover(held, slices);
     }

@@ -1,5 +1,6 @@
 package org.geoquilt.storage.store;
 
+import org.geoquilt.storage.layer.Delta;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ final class TableViews {
       long floor,
       long version,
       List<PartRef> pending,
-      List<AddedColumn> added) {}
+      List<AddedColumn> added,
+      Optional<Delta> delta) {}
 
   private record Cached(long generation, Held held) {}
 
@@ -83,7 +85,8 @@ final class TableViews {
             log.floor(),
             log.version(),
             log.pending(),
-            log.addedColumns());
+            log.addedColumns(),
+            log.delta());
     while (true) {
       long generation = store.generation();
       Cached cached = views.get(key);

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.worker;
 
+import org.geoquilt.scan.DeltaSegments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -141,7 +142,7 @@ final class WorkerScope extends QueryScope {
     if (!missing.isEmpty()) {
       throw new MissingException(missing);
     }
-    return view;
+    return log.delta().isPresent() ? DeltaSegments.of(view, log.delta().get(), this) : view;
   }
 
   /** The view of a table that also has the worker's copies of its neighbours' rows. */
@@ -182,7 +183,9 @@ final class WorkerScope extends QueryScope {
   /** All that the plan reads, or none if copies cannot serve it. */
   private Set<Long> tablesWithRims(Plan plan) {
     Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
-    return ids.stream().anyMatch(id -> decodedTable(id).geometry().isMostlyPoints())
+    return ids.stream()
+            .map(this::decodedTable)
+            .anyMatch(table -> table.geometry().isMostlyPoints() || table.log().delta().isPresent())
         ? Set.of()
         : ids;
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.sql.planner.TableVersions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -194,6 +195,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public Optional<PastSnapshot> past() {
     return timeTravel.named();
+  }
+
+  @Override
+  public Optional<TableVersions> versions() {
+    return refresh == null ? Optional.of(timeTravel) : Optional.empty();
   }
 
   public TimeTravel timeTravel() {

@@ -1,5 +1,13 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.sql.planner.TableVersions;
+import org.geoquilt.catalog.Table;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.Map;
+import java.util.HashMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.BiMap;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Namespace;
@@ -25,11 +33,16 @@ import org.geoquilt.sql.tree.TableName;
  * that version, and so do those in the query of CREATE TABLE AS. Every other write is refused,
  * since it would act on other rows than the session sees.
  */
-public final class TimeTravel {
+public final class TimeTravel implements TableVersions {
   private final String setting;
   private final Supplier<Snapshot> present;
   private final Catalog catalog;
   private boolean namesMeanThePast;
+
+  private final Map<Long, PastSnapshot> versions = new HashMap<>();
+
+  /** The sets of changed rows that the statement's plans may scan, by their ids. */
+  private final BiMap<Long, Table> changes = HashBiMap.create();
 
   /** Null until the statement has needed it. */
   private PastSnapshot past;
@@ -66,11 +79,37 @@ public final class TimeTravel {
 
   /** Lets the statement's plans scan the tables at a point in history, and returns them. */
   public PastSnapshot read(String point) {
-    Snapshot latest = present.get();
-    past =
-        new PastSnapshot(
-            withOwnChangesRecorded(latest), AsOf.parse(point).resolve(latest, catalog));
+    past = at(point);
     return past;
+  }
+
+  @Override
+  public PastSnapshot at(String point) {
+    return at(AsOf.parse(point).resolve(present.get(), catalog));
+  }
+
+  private PastSnapshot at(long version) {
+    PastSnapshot tables = new PastSnapshot(withOwnChangesRecorded(present.get()), version);
+    versions.put(version, tables);
+    return tables;
+  }
+
+  @Override
+  public PastSnapshot current() {
+    return named().orElseGet(() -> at(present.get().version()));
+  }
+
+  @Override
+  public long register(Table rows) {
+    return changes
+        .inverse()
+        .computeIfAbsent(
+            rows, _ -> PastSnapshot.idOfState(rows.log().storage(), changes.size() + 1));
+  }
+
+  @Override
+  public Optional<Table> registered(long id) {
+    return Optional.ofNullable(changes.get(id)).map(table -> table.withId(id));
   }
 
   /** History has only what has committed, and the transaction's own changes must be undone too. */
@@ -97,15 +136,26 @@ public final class TimeTravel {
 
   /** Adds the tables of the past that a plan reads to the snapshot on which it runs. */
   Snapshot withTablesOf(Plan plan, Snapshot snapshot) {
-    return past == null ? snapshot : past.addTables(snapshot, ReferencedTables.of(plan));
+    if (versions.isEmpty()) {
+      return snapshot;
+    }
+    Set<Long> ids = ReferencedTables.of(plan);
+    return PastSnapshot.addUnnamed(
+        past == null ? snapshot : past.addTables(snapshot, ids),
+        ids.stream().flatMap(id -> registered(id).stream()).toList());
   }
 
   /**
    * Returns a relation's name as it is today or, if it has been dropped, as the statement knows it.
    */
   String fullName(long oid) {
-    Namespace today = present.get().namespace();
-    Namespace namespace = today.relation(oid).isPresent() ? today : past.definitions().namespace();
+    Namespace namespace =
+        Stream.concat(
+                Stream.of(present.get()), versions.values().stream().map(PastSnapshot::definitions))
+            .map(Snapshot::namespace)
+            .filter(each -> each.relation(oid).isPresent())
+            .findFirst()
+            .orElseThrow();
     Relation relation = namespace.relation(oid).orElseThrow();
     return new TableName(namespace.schemaOf(relation).name(), relation.name()).toString();
   }
