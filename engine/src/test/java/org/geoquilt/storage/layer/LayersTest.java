@@ -219,6 +219,7 @@ class LayersTest {
     private final int seed;
     private final boolean hasFaults;
     private final Random random;
+    private final Random periods;
     private final TableHistory history;
     private final List<KeyRanges> shards;
     private final List<SegmentStore> stores = new ArrayList<>();
@@ -233,6 +234,7 @@ class LayersTest {
       this.seed = seed;
       this.hasFaults = hasFaults;
       random = new Random(seed);
+      periods = new Random(~seed);
       history = new TableHistory(random);
       horizon = history.latest();
       KeyRanges first = RandomRows.ranges(random);
@@ -271,6 +273,9 @@ class LayersTest {
             List.of(history.latest(), any(history.states()), any(history.states()))) {
           rows += check(stores.get(number), state);
         }
+        List<TableHistory.State> states = history.states();
+        int until = periods.nextInt(states.size());
+        checkChanges(stores.get(number), states.get(periods.nextInt(until + 1)), states.get(until));
       }
       return rows;
     }
@@ -386,14 +391,47 @@ class LayersTest {
       try (SegmentRefs refs = store.newRefs()) {
         refs.catchUp(state.log().abridged(), state.version());
         TableSegments view = refs.view(state.log().abridged());
-        if (!hasFaults
-            && (state.version() >= firstKept().version()
-                || named.contains(state.log().version()))) {
+        if (mustBeHeld(state)) {
           assertThat(view.held()).as("held, with seed %d", seed).isEqualTo(KeyRanges.ALL);
         }
         return shards.stream()
             .mapToInt(shard -> check(view, shard.intersection(view.held()), state))
             .sum();
+      }
+    }
+
+    private boolean mustBeHeld(TableHistory.State state) {
+      return !hasFaults
+          && (state.version() >= firstKept().version() || named.contains(state.log().version()));
+    }
+
+    /** What came and went between two versions is right, or missing if either has expired. */
+    private void checkChanges(
+        SegmentStore store, TableHistory.State since, TableHistory.State until) {
+      long from = since.log().version();
+      boolean sameGeneration = since.log().floor() == until.log().floor();
+      for (boolean removed : sameGeneration ? List.of(false, true) : List.of(false)) {
+        ChangeLog log = removed ? until.log().removedSince(from) : until.log().addedSince(from);
+        try (SegmentRefs refs = store.newRefs()) {
+          refs.catchUp(log.abridged(), until.version());
+          TableSegments view = refs.view(log.abridged());
+          if (mustBeHeld(since) && mustBeHeld(until)) {
+            assertThat(view.held()).as("held, with seed %d", seed).isEqualTo(KeyRanges.ALL);
+          }
+          List<Long> read = ids(view.rows(), view.held());
+          List<Long> deleted = ids(view.tombstones(), view.held());
+          read.removeIf(id -> deleted.contains(id) != removed);
+          RandomRows having = (removed ? since : until).rows();
+          List<Long> lacking = Longs.asList((removed ? until : since).rows().ids());
+          RandomRows expected =
+              having.only(
+                  row ->
+                      having.presences().get(row).isIn(view.held())
+                          && !lacking.contains(having.ids()[row]));
+          assertThat(Set.copyOf(read))
+              .as("%s until %d, with seed %d", log.delta(), until.version(), seed)
+              .containsExactlyInAnyOrderElementsOf(Longs.asList(expected.ids()));
+        }
       }
     }
 
