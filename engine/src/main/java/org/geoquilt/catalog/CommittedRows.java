@@ -55,6 +55,11 @@ public record CommittedRows(ChangeLog log, long count, long everAdded, GeometryS
     return new CommittedRows(other, count, everAdded, geometry);
   }
 
+  /** The same rows, once they have been counted. */
+  public CommittedRows withCount(long exact) {
+    return new CommittedRows(log, exact, everAdded, geometry);
+  }
+
   long countWith(List<Part> parts) {
     return count
         + parts.stream().mapToLong(part -> part.tombstones() ? -part.rows() : part.rows()).sum();

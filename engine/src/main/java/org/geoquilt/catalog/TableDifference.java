@@ -1,8 +1,8 @@
 package org.geoquilt.catalog;
 
-import org.geoquilt.data.type.Column;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -86,7 +86,9 @@ public record TableDifference(
     return new Rows(until, after, addedTo(until.withRows(after)), Optional.empty());
   }
 
-  /** Returns those rows of the table's storage, at any later version, that the earlier one lacks. */
+  /**
+   * Returns those rows of the table's storage, at any later version, that the earlier one lacks.
+   */
   public Table addedTo(Table later) {
     return isOneTable() ? reading(later, later.log().addedSince(since.version())) : later;
   }
@@ -119,6 +121,7 @@ public record TableDifference(
   }
 
   private static Table reading(Table table, ChangeLog log) {
-    return table.withCommitted(table.committed().withLog(log));
+    CommittedRows rows = table.committed().withLog(log);
+    return table.withCommitted(log.isEmpty() ? rows.withCount(0) : rows);
   }
 }

@@ -29,7 +29,9 @@ public final class DeltaSegments {
 
   private DeltaSegments() {}
 
-  /** For removed rows, the store gives the rows up to the delta's start and the later tombstones. */
+  /**
+   * For removed rows, the store gives the rows up to the delta's start and the later tombstones.
+   */
   public static TableSegments of(TableSegments held, Delta delta, TaskContext context) {
     List<Split> splits = new ArrayList<>();
     for (Split split : held.rows()) {

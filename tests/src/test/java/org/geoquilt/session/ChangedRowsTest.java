@@ -73,6 +73,17 @@ class ChangedRowsTest {
   }
 
   @Test
+  void testJoinIsPlannedForTheNumberOfChangedRows() throws SQLException {
+    String since = history.commit("CREATE TABLE rings AS SELECT generate_series(1, 5000) AS id");
+    history.commit("DELETE FROM rings WHERE id <= 7");
+    assertThat(
+            admin.run(
+                "EXPLAIN SELECT count(*) FROM system.removed('rings', %s) r JOIN rings USING (id)"
+                    .formatted(since)))
+        .anyMatch(line -> line.contains("Scan rings (7 rows)"));
+  }
+
+  @Test
   void testRefusesWhatHasNoClearAnswer() throws SQLException {
     String since = history.commit("CREATE TABLE logs AS SELECT 1 AS id, 2 AS note");
     String later = history.commit("CREATE VIEW log_ids AS SELECT id FROM logs");
@@ -150,7 +161,9 @@ class ChangedRowsTest {
     admin.run("BEGIN; UPDATE gates SET id = 10 * id");
     assertThat(added("gates", since)).containsExactly("2");
     assertThat(removed("gates", since)).isEmpty();
-    admin.run("UPDATE gates SET id = id + 1 WHERE id IN (SELECT 10 * id FROM system.added('gates', %s))".formatted(since));
+    admin.run(
+        "UPDATE gates SET id = id + 1 WHERE id IN (SELECT 10 * id FROM system.added('gates', %s))"
+            .formatted(since));
     admin.run("COMMIT");
     assertThat(added("gates", since)).containsExactly("10", "21");
   }

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("slow")
 class RandomVersionsTest {
-  private static final int STEPS = Integer.getInteger("changes.steps", TestSize.briefOrFull(12, 24));
+  private static final int STEPS =
+      Integer.getInteger("changes.steps", TestSize.briefOrFull(12, 24));
 
   /** Points, small shapes, a few giants, and rows without a place. */
   private static final String ROWS =

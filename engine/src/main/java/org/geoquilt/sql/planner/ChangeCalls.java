@@ -15,9 +15,9 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
@@ -170,7 +170,8 @@ record ChangeCalls(QueryPlanner planner) {
   }
 
   private static Table find(String text, NameResolver names) {
-    Table table = names.requireTable(TableName.ofListed(text, name -> names.find(name).isPresent()));
+    Table table =
+        names.requireTable(TableName.ofListed(text, name -> names.find(name).isPresent()));
     if (table.kind() == RelationKind.VIEW) {
       throw wrongKind(table);
     }

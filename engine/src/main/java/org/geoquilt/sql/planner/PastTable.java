@@ -1,10 +1,10 @@
 package org.geoquilt.sql.planner;
 
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Grant;
 import org.geoquilt.catalog.Namespace;
@@ -114,7 +114,10 @@ record PastTable(PastSnapshot past, Table then) {
    * @param policies filters a scan that has today's columns and then the ids
    * @param compared may leave out rows of today's table that cannot be among them
    */
-  Plan unchangedRows(BiFunction<Plan, Table, Plan> policies, UnaryOperator<Table> compared, NameEnvironment environment) {
+  Plan unchangedRows(
+      BiFunction<Plan, Table, Plan> policies,
+      UnaryOperator<Table> compared,
+      NameEnvironment environment) {
     Table today =
         today()
             .filter(table -> table.id() == then.log().storage())

@@ -1,8 +1,8 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.PastSnapshot;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Snapshot;
@@ -12,7 +12,8 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 
 /** A statement's environment with another snapshot, such as today's for a query of the past. */
-record SnapshotEnvironment(NameEnvironment statement, Snapshot snapshot, Optional<PastSnapshot> past)
+record SnapshotEnvironment(
+    NameEnvironment statement, Snapshot snapshot, Optional<PastSnapshot> past)
     implements NameEnvironment {
   SnapshotEnvironment(NameEnvironment statement, Snapshot snapshot) {
     this(statement, snapshot, Optional.empty());

@@ -1,7 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.PastSnapshot;
-import java.util.function.UnaryOperator;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -11,10 +9,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Grant;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Protection;
@@ -422,7 +422,8 @@ final class TableAccess {
             past ->
                 (!role.equals(rights.role()) && !statementCanReadAll(bound.table()))
                     || !past.wasReadable(rights, () -> namedColumns(bound, mention)))
-        .map(past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, remaining, environment)))
+        .map(
+            past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, remaining, environment)))
         .orElseGet(() -> bound.scan(name));
   }
 

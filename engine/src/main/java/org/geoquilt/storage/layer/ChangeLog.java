@@ -2,9 +2,9 @@ package org.geoquilt.storage.layer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.geometry.KeyRanges;
@@ -118,7 +118,8 @@ public record ChangeLog(
         footprint,
         changes,
         parts,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   public ChangeLog inTimeline(int other) {
@@ -132,7 +133,8 @@ public record ChangeLog(
         footprint,
         changes,
         pending,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   /** The same log, with a footprint that does not tell where its rows lie. */
@@ -149,7 +151,8 @@ public record ChangeLog(
             KeyRanges.ALL,
             changes,
             pending,
-            addedColumns,            delta);
+            addedColumns,
+            delta);
   }
 
   /** The same log, as if it had no rows outside these keys. */
@@ -164,7 +167,8 @@ public record ChangeLog(
         footprint.intersection(keys),
         changes,
         pending,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   private ChangeLog listing(List<Change> some) {
@@ -178,7 +182,8 @@ public record ChangeLog(
         footprint,
         some,
         pending,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   /** Whether it names no row and no tombstone. */
@@ -203,7 +208,17 @@ public record ChangeLog(
             Stream.concat(begun.attached().stream(), attached.stream()).toList()));
     KeyRanges wider = footprint.union(all.getLast().footprint()).coarsen(MOST_FOOTPRINT_RANGES);
     return new ChangeLog(
-        storage, timeline, floor, base, baseFootprint, at, wider, all, pending, addedColumns, delta);
+        storage,
+        timeline,
+        floor,
+        base,
+        baseFootprint,
+        at,
+        wider,
+        all,
+        pending,
+        addedColumns,
+        delta);
   }
 
   /** Names only what the changes after this version did. The log must not be abridged. */
@@ -221,7 +236,8 @@ public record ChangeLog(
         around(unlisted, later),
         later,
         pending,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   /** Names the rows that it has and that it lacked at an earlier version of the catalog. */
@@ -273,7 +289,8 @@ public record ChangeLog(
         footprint,
         kept,
         List.of(),
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   /** The log as it was at any version from its floor on, even one before its base. */
@@ -291,7 +308,8 @@ public record ChangeLog(
             baseFootprint,
             List.of(),
             List.of(),
-            addedColumns,            delta);
+            addedColumns,
+            delta);
   }
 
   /** Names the same rows, without listing the changes up to this version. */
@@ -308,7 +326,8 @@ public record ChangeLog(
         footprint,
         changesAfter(through),
         pending,
-        addedColumns,        delta);
+        addedColumns,
+        delta);
   }
 
   private static KeyRanges around(KeyRanges keys, List<Change> changes) {

@@ -1,8 +1,8 @@
 package org.geoquilt.storage.layer;
 
-import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package org.geoquilt.storage.store;
 
-import org.geoquilt.storage.layer.Delta;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Delta;
 import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.MergedParts;
 import org.geoquilt.storage.layer.Piece;

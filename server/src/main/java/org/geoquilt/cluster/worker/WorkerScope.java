@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.scan.DeltaSegments;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.scan.DeltaSegments;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;

@@ -1,6 +1,5 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.sql.planner.TableVersions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +43,7 @@ import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.SearchPath;
 import org.geoquilt.sql.planner.SharedWithQueries;
 import org.geoquilt.sql.planner.StatementRights;
+import org.geoquilt.sql.planner.TableVersions;
 import org.geoquilt.sql.planner.VirtualTable;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -139,7 +139,9 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     queries =
         new StatementQueries(
             this, statement, services, settings, cancellation, signals, config, notices);
-    timeTravel = new TimeTravel(settings, statement, this::latestDefinitions, services.catalog());
+    timeTravel =
+        new TimeTravel(
+            settings, statement, this::latestDefinitions, transaction::pin, services.catalog());
     transaction.beginStatement(statement);
     currentRights = new CurrentRights(transaction);
     rights = rightsOf(transaction.access().role());

@@ -110,13 +110,20 @@ public final class StatementQueries {
     }
     Snapshot snapshot = NO_TABLES;
     if (scans(plan) || (!transaction.hasOwnSnapshot() && transaction.pin().isPresent())) {
-      snapshot = context.timeTravel().withTablesOf(plan, earlier.orElseGet(transaction::contents));
+      snapshot = withHistoryOf(plan, earlier.orElseGet(transaction::contents));
     }
     if (copying || transaction.hasWritten()) {
       noteCopies(plan);
     }
     signals.callbacks().requireExact(plan);
     return requestOn(snapshot, explaining || declaring ? plan : narrowed(plan, snapshot));
+  }
+
+  private Snapshot withHistoryOf(Plan plan, Snapshot present) {
+    TimeTravel history = context.timeTravel();
+    Snapshot all = history.withTablesOf(plan, present);
+    return history.withChangesCounted(
+        plan, all, count -> watched(services.driver().start(requestOn(all, count))));
   }
 
   private Plan narrowed(Plan plan, Snapshot snapshot) {

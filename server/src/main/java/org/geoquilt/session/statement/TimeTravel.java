@@ -1,30 +1,39 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.sql.planner.TableVersions;
-import org.geoquilt.catalog.Table;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashMap;
-import com.google.common.collect.HashBiMap;
 import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.ReferencedTables;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.state.AsOf;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.sql.planner.TableVersions;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
@@ -36,6 +45,7 @@ import org.geoquilt.sql.tree.TableName;
 public final class TimeTravel implements TableVersions {
   private final String setting;
   private final Supplier<Snapshot> present;
+  private final Supplier<Optional<SnapshotPin>> pin;
   private final Catalog catalog;
   private boolean namesMeanThePast;
 
@@ -44,10 +54,18 @@ public final class TimeTravel implements TableVersions {
   /** The sets of changed rows that the statement's plans may scan, by their ids. */
   private final BiMap<Long, Table> changes = HashBiMap.create();
 
+  private final Map<Long, Long> counts = new HashMap<>();
+
   /** Null until the statement has needed it. */
   private PastSnapshot past;
 
-  TimeTravel(Settings settings, Statement statement, Supplier<Snapshot> present, Catalog catalog) {
+  TimeTravel(
+      Settings settings,
+      Statement statement,
+      Supplier<Snapshot> present,
+      Supplier<Optional<SnapshotPin>> pin,
+      Catalog catalog) {
+    this.pin = pin;
     this.setting = settings.get(Setting.AS_OF);
     this.present = present;
     this.catalog = catalog;
@@ -114,9 +132,12 @@ public final class TimeTravel implements TableVersions {
 
   /** History has only what has committed, and the transaction's own changes must be undone too. */
   private Snapshot withOwnChangesRecorded(Snapshot own) {
+    // A pin of its own would cost two writes to the catalog.
     try (SnapshotPin base =
-        catalog
-            .pin(own.version())
+        pin.get()
+            .filter(held -> held.snapshot().version() == own.version())
+            .map(SnapshotPin::share)
+            .or(() -> catalog.pin(own.version()))
             .orElseThrow(() -> PastSnapshot.expired("version " + own.version(), own))) {
       return own.withHistory(
           own.history().including(own.version() + 1, base.snapshot().namespace(), own.namespace()));
@@ -143,6 +164,35 @@ public final class TimeTravel implements TableVersions {
     return PastSnapshot.addUnnamed(
         past == null ? snapshot : past.addTables(snapshot, ids),
         ids.stream().flatMap(id -> registered(id).stream()).toList());
+  }
+
+  /**
+   * Counts the changed rows that a plan joins. The catalog knows only their table's count, by which
+   * the optimiser would move or index the wrong side.
+   */
+  Snapshot withChangesCounted(Plan plan, Snapshot snapshot, Function<Plan, BatchSource> runner) {
+    Set<Long> ids = changes.isEmpty() ? Set.of() : ReferencedTables.of(plan);
+    Snapshot counted = snapshot;
+    for (long id : ids.size() > 1 ? ids : Set.<Long>of()) {
+      Table table = snapshot.table(id).orElseThrow();
+      if (table.log().delta().isPresent()) {
+        long count = counts.computeIfAbsent(id, _ -> count(table, runner));
+        counted = counted.withTable(table.withCommitted(table.committed().withCount(count)));
+      }
+    }
+    return counted;
+  }
+
+  private static long count(Table table, Function<Plan, BatchSource> runner) {
+    Plan rows = new Scan(table.id(), Scan.CONCEALED, List.of(), List.of(), Expr.TRUE);
+    Plan count = new Aggregate(rows, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    long total = 0;
+    try (BatchSource result = runner.apply(count).withoutEmptyBatches()) {
+      for (Batch batch = result.next(); batch != null; batch = result.next()) {
+        total += (Long) batch.column(0).get(0);
+      }
+    }
+    return total;
   }
 
   /**
