@@ -65,9 +65,8 @@ record ChangeCalls(QueryPlanner planner) {
     }
     List<Token> query = written.tokens();
     while (occurIn(query)) {
-      NodeFactory nodes = FunctionBody.parse(query);
-      CallSite call = callsIn(nodes).getLast();
-      requireSupported(call, query, nodes);
+      CallSite call = callsIn(FunctionBody.parse(query)).getLast();
+      requireSupported(call, query);
       TableName name = bind(call, List.copyOf(FunctionBody.arguments(call, query).values()));
       query =
           ImmutableList.<Token>builder()
@@ -79,7 +78,7 @@ record ChangeCalls(QueryPlanner planner) {
     return query.equals(written.tokens()) ? written : new Statement.Query(query);
   }
 
-  private static void requireSupported(CallSite call, List<Token> query, NodeFactory nodes) {
+  private static void requireSupported(CallSite call, List<Token> query) {
     int arguments = FunctionBody.arguments(call, query).size();
     if (arguments < 2 || arguments > 3) {
       throw new SqlException(
