@@ -519,3 +519,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `MemoryEnsemble` and `IndexPrebuilderTest` | They follow code that has moved. | They are as strict. |
 | `HalfAliveGatewayTest` | Its outage lasts longer. | It is stricter. |
 | `PageTest.followsTheCluster` | It clicks the first statement that is no `CALL`, instead of the first row. | It is as strict. It awaits the same plan, which a `CALL` does not have, and it throws if there is no such statement. |
+| `SimulationTest`, `StalledRegionTest` and three planted patches | The simulated committers run the real `CommitSchedule`, and every load takes its turn there. Feeds have large loads too, and there is one more kind of run. | They are stricter. The seeds and the referee are the same, though a seed now draws other faults. |

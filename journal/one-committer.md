@@ -105,6 +105,8 @@ The election itself and the locks are not in it; `CommitterElectionTest` and `fa
 
 ## Left: one commit for all loads
 
+[One commit](one-commit.md) has since built the turn that this section ends with.
+
 A large load, and any load that changes a definition, still commits by itself through `LoadCommitter`, and races the epochs for the head under `CutoverPriority`. No code for the change was written. Reading showed what it takes:
 
 1. The committer needs the whole `WriteSet` as a message: table and object edits, appends, guarded tables, sketches and sequence moves. Today only rows travel.

@@ -5,7 +5,8 @@ set -euo pipefail
 case ${1:-} in
   exchanges) tests='ExchangesTest,RandomSqlTest#theClusterAnswersAsNestedLoopsDo' ;;
   storage) tests=StoreSimulationTest,RandomAppendsTest,LateDiscardTest ;;
-  *) echo "Usage: $0 exchanges | storage" >&2 && exit 2 ;;
+  turns) tests=TurnsTest ;;
+  *) echo "Usage: $0 exchanges | storage | turns" >&2 && exit 2 ;;
 esac
 cd "$(dirname "$0")/../.."
 copy=$(mktemp -d)

@@ -327,12 +327,21 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
-    return committer.commit(load, request, decide);
+    return commit(load, request, () -> {}, decide);
   }
 
-  /** Reads what an epoch of loads with these labels is checked against. */
-  public EpochState epochState(List<String> labels) {
-    return new EpochState(entries, versions, loads, labels);
+  /** Does the same, and runs something before each attempt reads the head. That may throw. */
+  public LoadRecord commit(
+      Lease load,
+      LoadRequest request,
+      Runnable beforeAttempt,
+      Function<Snapshot, CatalogChange> decide) {
+    return committer.commit(load, request, beforeAttempt, decide);
+  }
+
+  /** Reads what loads with these labels are checked against. */
+  public CommitState commitState(List<String> labels) {
+    return new CommitState(entries, versions, loads, labels);
   }
 
   /** Whether this node has seen no later version. It asks nothing. */
@@ -341,20 +350,20 @@ public final class Catalog implements AutoCloseable {
   }
 
   /**
-   * Commits several loads as one version, and ends the lease. They change no definition. The caller
-   * checks their labels and their token in {@code decide}.
+   * Commits loads as one version, and ends the lease. Every load commits through this. The caller
+   * checks labels, tokens and definitions in {@code decide}.
    *
    * @param requests by the loads' tickets; see {@link CommitFence}
    * @param states gives the state for each attempt. One that is out of date costs an attempt
    * @param wantsNextLease whether the same transaction should open a lease for the next epoch
    */
-  public EpochCommit commitEpoch(
+  public CommitOutcome commitAll(
       Lease lease,
       Map<Long, LoadRequest> requests,
-      Supplier<EpochState> states,
-      Predicate<EpochState> wantsNextLease,
-      Function<EpochState, CatalogChange> decide) {
-    return committer.commitEpoch(lease, requests, states, wantsNextLease, decide);
+      Supplier<CommitState> states,
+      Predicate<CommitState> wantsNextLease,
+      Function<CommitState, CatalogChange> decide) {
+    return committer.commitAll(lease, requests, states, wantsNextLease, decide);
   }
 
   /** The committed load with this label, as of this node's last pin or write. */

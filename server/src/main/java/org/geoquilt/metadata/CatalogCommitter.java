@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.ReferentialIntegrity;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
@@ -69,37 +70,55 @@ record CatalogCommitter(
         });
   }
 
-  LoadRecord commit(Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
-    long deadline = CatalogSpace.deadline();
-    return retry(
-        () -> {
-          // In this order, so that nothing is decided on a head that already has the label's load.
-          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          Optional<LoadRecord> earlier = loads.labelled(request.label());
-          if (earlier.isPresent() && earlier.get().id() != load.id()) {
-            throw earlier.get().refusalFor(request.user());
-          }
-          return earlier.or(
-              () -> {
-                Snapshot base = versions.load(head.value()).snapshot();
-                return space
-                    .admit(base, decide.apply(base), deadline)
-                    .flatMap(change -> tryCommit(head, load, request, change));
-              });
-        });
+  LoadRecord commit(
+      Lease load,
+      LoadRequest request,
+      Runnable beforeAttempt,
+      Function<Snapshot, CatalogChange> decide) {
+    CommitOutcome outcome =
+        commitAll(
+            load,
+            Map.of(load.id(), request),
+            () -> {
+              beforeAttempt.run();
+              return new CommitState(
+                  entries, versions, loads, Stream.ofNullable(request.label()).toList());
+            },
+            _ -> false,
+            state -> {
+              state.labels().check(request);
+              CatalogChange change = decide.apply(state.snapshot());
+              checkDefinitions(state, request, change.next());
+              return change;
+            });
+    return LoadRecord.committed(load.id(), outcome.version(), request);
   }
 
-  EpochCommit commitEpoch(
+  private void checkDefinitions(CommitState state, LoadRequest request, Snapshot next) {
+    Snapshot base = state.snapshot();
+    ReferentialIntegrity.check(base.namespace(), next.namespace());
+    boolean byLoader =
+        request.user() == null || users.roles().authorityOf(request.user()).holds(Role.LOADER);
+    definitions.charge(base, next, byLoader, System.nanoTime());
+    if (!byLoader) {
+      AuditLog.checkCanName(request.audit());
+      if (state.isCrowded()) {
+        DefinitionQuota.checkWhileCrowded(base.namespace(), next.namespace());
+      }
+    }
+  }
+
+  CommitOutcome commitAll(
       Lease lease,
       Map<Long, LoadRequest> requests,
-      Supplier<EpochState> states,
-      Predicate<EpochState> wantsNextLease,
-      Function<EpochState, CatalogChange> decide) {
+      Supplier<CommitState> states,
+      Predicate<CommitState> wantsNextLease,
+      Function<CommitState, CatalogChange> decide) {
     long deadline = CatalogSpace.deadline();
     AtomicInteger attempts = new AtomicInteger();
     return retry(
         () -> {
-          EpochState state = states.get();
+          CommitState state = states.get();
           CatalogChange decided = decide.apply(state);
           // Others who keep taking ids must not starve the commit, so only one attempt takes any.
           Optional<Leases.Draft> next =
@@ -109,69 +128,38 @@ record CatalogCommitter(
           return (state.isCrowded()
                   ? space.admit(state.snapshot(), decided, deadline)
                   : Optional.of(decided))
-              .flatMap(change -> tryCommitEpoch(state, lease, requests, change, next));
+              .flatMap(change -> tryCommit(state, lease, requests, change, next));
         });
   }
 
-  private Optional<EpochCommit> tryCommitEpoch(
-      EpochState state,
+  private Optional<CommitOutcome> tryCommit(
+      CommitState state,
       Lease lease,
       Map<Long, LoadRequest> requests,
       CatalogChange change,
       Optional<Leases.Draft> next) {
     CommitAttempt commit = new CommitAttempt(entries, versions, state.head(), change);
-    List<StoreOperation> alongside = new ArrayList<>(loads.storeEpoch(commit.version(), requests));
+    List<StoreOperation> alongside = new ArrayList<>(loads.store(commit.version(), requests));
     alongside.addAll(
         AuditLog.store(requests.values().stream().flatMap(each -> each.audit().stream()).toList()));
     next.ifPresent(draft -> alongside.addAll(draft.steps()));
+    if (change.restores()) {
+      loads.producers().checkTakenBack(lease.id());
+      alongside.add(RestoreMarkers.creation(lease.id(), commit.version()));
+    }
+    alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
     Optional<Lease> nextLease = next.map(Leases.Draft::lease);
     try {
-      return sendAndEnd(commit, lease, change, alongside)
-          .map(committed -> new EpochCommit(committed.version(), nextLease));
+      if (commit.send(lease, alongside).isEmpty()) {
+        return refused(lease, change);
+      }
+      lease.markEnded();
+      return Optional.of(new CommitOutcome(commit.version(), nextLease));
     } catch (RuntimeException | VirtualMachineError failure) {
       // The transaction may have opened it all the same.
       nextLease.ifPresent(Lease::close);
       throw failure;
     }
-  }
-
-  private Optional<LoadRecord> tryCommit(
-      CatalogEntries.Read<CatalogProto.Root> head,
-      Lease lease,
-      LoadRequest request,
-      CatalogChange change) {
-    Snapshot base = versions.load(head.value()).snapshot();
-    ReferentialIntegrity.check(base.namespace(), change.next().namespace());
-    boolean byLoader =
-        request.user() == null || users.roles().authorityOf(request.user()).holds(Role.LOADER);
-    definitions.charge(base, change.next(), byLoader, System.nanoTime());
-    if (!byLoader) {
-      AuditLog.checkCanName(request.audit());
-      if (space.isCrowded()) {
-        DefinitionQuota.checkWhileCrowded(base.namespace(), change.next().namespace());
-      }
-    }
-    CommitAttempt commit = new CommitAttempt(entries, versions, head, change);
-    LoadRecord load = LoadRecord.committed(lease.id(), commit.version(), request);
-    if (load.label() != null) {
-      loads.lookUp(List.of(load.label())).checkCanRecord(load.label(), load.user());
-    }
-    List<StoreOperation> alongside = new ArrayList<>(loads.store(load));
-    alongside.addAll(AuditLog.store(request.audit()));
-    if (change.restores()) {
-      loads.producers().checkTakenBack(lease.id());
-      alongside.add(RestoreMarkers.creation(lease.id(), commit.version()));
-    }
-    return sendAndEnd(commit, lease, change, alongside).map(_ -> load);
-  }
-
-  private Optional<Snapshot> sendAndEnd(
-      CommitAttempt commit, Lease lease, CatalogChange change, List<StoreOperation> records) {
-    List<StoreOperation> alongside = new ArrayList<>(records);
-    alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
-    Optional<Snapshot> committed = commit.send(lease, alongside);
-    committed.ifPresent(_ -> lease.markEnded());
-    return committed.or(() -> refused(lease, change));
   }
 
   /** Prepares for another attempt, or throws if none can succeed. */

@@ -59,10 +59,6 @@ public final class CatalogSpace {
     return isRaised(FULL);
   }
 
-  boolean isCrowded() {
-    return isRaised(CROWDED);
-  }
-
   private boolean isRaised(String flag) {
     return entries.store().read(flag).isPresent();
   }

@@ -55,6 +55,15 @@ public final class LabelLookup {
         .map(LoadRecords::committed);
   }
 
+  /** Fails unless the request's label, if it has one, lets it commit. */
+  public void check(LoadRequest request) {
+    if (request.label() != null && request.recordsLabel()) {
+      checkCanRecord(request.label(), request.user());
+    } else if (request.label() != null) {
+      checkNotCommitted(request.label(), request.user());
+    }
+  }
+
   /** Fails unless a load of this user may record the label. */
   public void checkCanRecord(String label, String user) {
     checkNotCommitted(label, user);

@@ -52,11 +52,6 @@ public final class LoadRecords {
     return producers;
   }
 
-  /** Steps that store the record, and that are refused if its label is taken. */
-  List<StoreOperation> store(LoadRecord load) {
-    return store(message(load));
-  }
-
   private List<StoreOperation> store(CatalogProto.Load commit) {
     List<StoreOperation> steps = new ArrayList<>();
     steps.add(
@@ -74,13 +69,15 @@ public final class LoadRecords {
     return steps;
   }
 
-  /** The same for all the loads of an epoch, which are given by their tickets. */
-  List<StoreOperation> storeEpoch(long version, Map<Long, LoadRequest> requests) {
-    CatalogProto.Load.Builder epoch = CatalogProto.Load.newBuilder().setVersion(version);
+  /** Returns the steps that record a version's loads, by id. They fail if a label is taken. */
+  List<StoreOperation> store(long version, Map<Long, LoadRequest> requests) {
+    List<CatalogProto.Load> members = new ArrayList<>();
     requests.forEach(
-        (ticket, request) ->
-            epoch.addMembers(message(LoadRecord.committed(ticket, version, request))));
-    return store(epoch.build());
+        (id, request) -> members.add(message(LoadRecord.committed(id, version, request))));
+    return store(
+        members.size() == 1
+            ? members.getFirst()
+            : CatalogProto.Load.newBuilder().setVersion(version).addAllMembers(members).build());
   }
 
   /** Returns the loads that the record of a version stands for. */

@@ -10,12 +10,12 @@ import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.NamedSnapshot;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
 import org.geoquilt.session.state.AsOf;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.statement.Notice;
@@ -24,7 +24,11 @@ import org.geoquilt.session.statement.Notice;
  * The procedures that name and release snapshots, and give history up. Each is a commit of its own.
  */
 record HistoryProcedures(
-    Catalog catalog, Transaction transaction, boolean inBlock, Consumer<Notice> notices) {
+    Catalog catalog,
+    LoadFactory loader,
+    Transaction transaction,
+    boolean inBlock,
+    Consumer<Notice> notices) {
   private static final int MAX_NAME_LENGTH = 63;
 
   /** Names a point in history, or the latest version if the point is empty. */
@@ -74,16 +78,12 @@ record HistoryProcedures(
         .soleCommand()
         .commitBy(
             procedure,
-            request -> {
-              try (Lease lease = catalog.openLoad(request.label())) {
-                catalog.commit(
-                    lease,
+            request ->
+                loader.commit(
                     request,
                     latest ->
                         new CatalogChange(
                             latest.withHistory(
-                                change.apply(latest).withoutUnreachable(latest.namespace()))));
-              }
-            });
+                                change.apply(latest).withoutUnreachable(latest.namespace())))));
   }
 }

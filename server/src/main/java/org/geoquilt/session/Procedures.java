@@ -49,7 +49,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
     ControlClient control = services.control();
     List<String> arguments = call.arguments();
     HistoryProcedures history =
-        new HistoryProcedures(services.catalog(), transaction, inBlock, notices);
+        new HistoryProcedures(services.catalog(), services.loader(), transaction, inBlock, notices);
     switch (signature(call)) {
       case "system.rebalance/0" -> control.rebalance(checkpoint);
       case "system.drain/1" -> control.drain(arguments.getFirst(), checkpoint);

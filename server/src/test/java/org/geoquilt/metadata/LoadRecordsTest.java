@@ -171,10 +171,10 @@ class LoadRecordsTest {
   }
 
   private void commitEpoch(Map<Long, LoadRequest> loads) {
-    writer.commitEpoch(
+    writer.commitAll(
         writer.openWrite(),
         loads,
-        () -> writer.epochState(List.of()),
+        () -> writer.commitState(List.of()),
         _ -> false,
         state -> new CatalogChange(state.snapshot()));
   }

@@ -123,16 +123,6 @@ public final class ControlClient implements LoadPreparation {
   }
 
   @Override
-  public void claimPriority() {
-    CutoverPriority.claimForCommit(catalog);
-  }
-
-  @Override
-  public void releasePriority() {
-    CutoverPriority.releaseAfterCommit(catalog);
-  }
-
-  @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
     try {
       Set<Long> large =

@@ -8,18 +8,18 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.Lease;
 
 /**
  * Starvation avoidance: keeps a stream of loads from starving a commit that takes longer to decide,
- * such as a cutover. Once that has lost a few races for the catalog's head it claims priority, and
- * loads wait a moment before they commit. This is only courtesy: safety rests on the catalog's
- * versions.
+ * such as the controller's cutover. Once that has lost a few races for the catalog's head it claims
+ * priority, and loads wait a moment before they commit. This is only courtesy: safety rests on the
+ * catalog's versions.
  */
 final class CutoverPriority {
   /** For how many pauses a load waits at most, in case the controller has died with its claim. */
-  private static final String NOTE = EpochState.PRIORITY_NOTE;
+  private static final String NOTE = CommitState.PRIORITY_NOTE;
 
   private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -52,7 +52,7 @@ final class CutoverPriority {
   }
 
   /** Before each further attempt, since whoever else ends a commit releases the claim. */
-  static void claimForCommit(Catalog catalog) {
+  private static void claimForCommit(Catalog catalog) {
     if (claimed(catalog) == 0) {
       catalog.putNote(NOTE, COMMIT_CLAIM);
     }

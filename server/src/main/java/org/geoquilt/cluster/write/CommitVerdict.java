@@ -34,6 +34,6 @@ sealed interface CommitVerdict {
   /** The committer cannot reach the catalog. That is its own fault, and says nothing of others. */
   record CatalogMissed(Refused error) implements CommitVerdict {}
 
-  /** It must commit by itself, which finds the exact error if there is one. */
+  /** It must take a {@link Turn}, and so finds the exact error if there is one. */
   record Declined() implements CommitVerdict {}
 }

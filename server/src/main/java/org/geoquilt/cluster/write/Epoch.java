@@ -19,8 +19,8 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.EpochCommit;
-import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.CommitOutcome;
+import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.storage.SegmentSchema;
@@ -38,7 +38,7 @@ final class Epoch implements AutoCloseable {
   private final Lease lease;
   private final WriteSet writes;
   private final PartSorters sorters;
-  private final LoadCommitter committer;
+  private final ReplicatedParts parts;
 
   /** The head that the last attempt followed, and what that attempt made of it. */
   private Snapshot before;
@@ -58,7 +58,6 @@ final class Epoch implements AutoCloseable {
       List<SmallLoad> loads,
       KeyRanges avoided,
       Optional<Lease> spare,
-      LoadPreparation preparation,
       Transport transport,
       SortSpace room) {
     this.catalog = catalog;
@@ -84,16 +83,7 @@ final class Epoch implements AutoCloseable {
             lease,
             room,
             (table, part) -> writes.put(writes.edit(table).adding(part.avoiding(avoided))));
-    committer =
-        new LoadCommitter(
-            catalog,
-            lease,
-            writes,
-            sorters,
-            new UniqueKeyCheck(writes, room),
-            preparation,
-            transport,
-            System.nanoTime());
+    parts = new ReplicatedParts(catalog, lease, writes, sorters, transport);
   }
 
   private int countParts(Function<SmallLoad.Edit, List<Batch>> kind) {
@@ -114,7 +104,7 @@ final class Epoch implements AutoCloseable {
    * @param checkpoint called every so often while it waits; it throws to stop waiting
    */
   void replicate(Runnable checkpoint) {
-    committer.replicateEpoch(checkpoint);
+    parts.replicateFromBase(checkpoint);
   }
 
   void describeCalls(EpochEvent event) {
@@ -123,39 +113,41 @@ final class Epoch implements AutoCloseable {
 
   /** Tells a checkpoint what the epoch is waiting for. */
   Stall stall() {
-    return committer.writer().stall();
+    return parts.writer().stall();
   }
 
   /** Whether it has failed because some tile had no quorum for too long. */
   boolean wasRefused() {
-    return committer.writer().hasRefused();
+    return parts.writer().hasRefused();
   }
 
   /**
-   * Commits the loads; see {@link Catalog#commitEpoch}.
+   * Commits the loads; see {@link Catalog#commitAll}.
    *
    * @param check is given each state that the epoch is about to follow, and throws to give up
    */
-  EpochCommit commit(
-      Supplier<EpochState> states,
-      Predicate<EpochState> wantsNextLease,
-      Consumer<EpochState> check) {
-    return committer.commitEpoch(
-        decide ->
-            catalog.commitEpoch(
+  CommitOutcome commit(
+      Supplier<CommitState> states,
+      Predicate<CommitState> wantsNextLease,
+      Consumer<CommitState> check) {
+    return parts.publish(
+        () ->
+            catalog.commitAll(
                 lease,
                 requests,
                 states,
                 wantsNextLease,
                 state -> {
                   check.accept(state);
-                  Snapshot head = state.snapshot();
-                  noteCheckedAt(head);
-                  CatalogChange change = decide.apply(head);
-                  before = head;
-                  after = countKeyWrites(change.next());
-                  return new CatalogChange(after, change.reliedOn());
+                  return follow(state.snapshot());
                 }));
+  }
+
+  private CatalogChange follow(Snapshot head) {
+    noteCheckedAt(head);
+    before = head;
+    after = countKeyWrites(writes.statistics().applyTo(writes.validate(head), writes.edits()));
+    return new CatalogChange(after, parts.holders(head));
   }
 
   /** The loads conflict with no deletion up to this head, such as those of overlapping epochs. */
@@ -225,7 +217,7 @@ final class Epoch implements AutoCloseable {
 
   /** Whether it has committed, or may have. */
   boolean mayBeVisible() {
-    return committer.mayBeVisible();
+    return parts.mayBeVisible();
   }
 
   @Override
@@ -236,7 +228,7 @@ final class Epoch implements AutoCloseable {
     closed = true;
     transport.close();
     lease.close();
-    committer.retractUnlessVisible();
+    parts.retractUnlessVisible();
     sorters.close();
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
@@ -28,7 +29,7 @@ import org.geoquilt.metadata.Catalog;
  * without them. Held loads get epochs of their own, which wait as long as any load would.
  */
 final class EpochCommitter {
-  /** A load that has been put off so often goes back to its sender. */
+  /** A load that has been put off so often goes back to its sender, and takes a turn. */
   private static final int MAX_ROUNDS = 8;
 
   /** While a stall lasts, the held loads get an epoch this often. */
@@ -44,6 +45,7 @@ final class EpochCommitter {
   private static final Duration STUCK = Duration.ofSeconds(1);
 
   private final EpochRound.Shared shared;
+  private final LoadPreparation preparation;
   private final List<EpochRound> unfinished = new CopyOnWriteArrayList<>();
   private final List<Submission> putOff = new ArrayList<>();
   private final Deque<Submission> held = new ArrayDeque<>();
@@ -59,10 +61,10 @@ final class EpochCommitter {
       Supplier<Transport> transports,
       SortSpace room,
       LongSupplier clock) {
+    this.preparation = preparation;
     shared =
         new EpochRound.Shared(
             catalog,
-            preparation,
             transports,
             room,
             clock,
@@ -163,9 +165,13 @@ final class EpochCommitter {
     return !undecided.isEmpty();
   }
 
-  /** Any other committer would have to wait as long, so the pauses do not count as being stuck. */
   private void yieldToCutover() {
-    shared.preparation().yieldToCutover(() -> yieldedAt = now());
+    preparation.yieldToCutover(this::noteYielding);
+  }
+
+  /** Any other committer would have to wait as long, so the pause does not count as being stuck. */
+  void noteYielding() {
+    yieldedAt = now();
   }
 
   /** Returns the lease that is kept for the next epoch. Whoever stops for a while must drop it. */
@@ -181,6 +187,13 @@ final class EpochCommitter {
   /** Counts the epochs in flight, without those that wait out a stall. Any thread may ask. */
   int movingEpochs() {
     return (int) unfinished.stream().filter(round -> !round.stall().exists()).count();
+  }
+
+  /** Returns the loads of those epochs. */
+  Stream<SmallLoad> movingLoads() {
+    return unfinished.stream()
+        .filter(round -> !round.stall().exists())
+        .flatMap(round -> round.admitted().stream());
   }
 
   /** Says whether its epochs move. Any thread may ask. */

@@ -15,8 +15,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.EpochCommit;
-import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.CommitOutcome;
+import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.Lease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,6 @@ final class EpochRound {
    */
   record Shared(
       Catalog catalog,
-      LoadPreparation preparation,
       Supplier<Transport> transports,
       SortSpace room,
       LongSupplier clock,
@@ -63,7 +62,7 @@ final class EpochRound {
   private List<SmallLoad> admitted = List.of();
 
   /** The state against which the admitted loads were last checked. */
-  private EpochState checked;
+  private CommitState checked;
 
   private long begunAt;
   private int attempts;
@@ -128,8 +127,8 @@ final class EpochRound {
   }
 
   /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
-  private EpochState readAfterSenders(List<SmallLoad> loads) {
-    EpochState state = read(loads);
+  private CommitState readAfterSenders(List<SmallLoad> loads) {
+    CommitState state = read(loads);
     if (loads.stream()
         .map(SmallLoad::ticket)
         .allMatch(
@@ -141,12 +140,13 @@ final class EpochRound {
     return read(loads);
   }
 
-  private EpochState read(List<SmallLoad> loads) {
-    return catalog.epochState(
+  private CommitState read(List<SmallLoad> loads) {
+    return catalog.commitState(
         loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList());
   }
 
-  private List<SmallLoad> admit(List<SmallLoad> loads, List<SmallLoad> inFlight, EpochState state) {
+  private List<SmallLoad> admit(
+      List<SmallLoad> loads, List<SmallLoad> inFlight, CommitState state) {
     EpochValidator.Decision decision =
         shared.validator().decide(loads, inFlight, state.snapshot(), state.token(), state.labels());
     decision
@@ -169,7 +169,6 @@ final class EpochRound {
                     admitted,
                     avoided,
                     spare,
-                    shared.preparation(),
                     transport,
                     shared.room());
             event.lease = event.lap();
@@ -207,7 +206,7 @@ final class EpochRound {
           if (now() - lastStep > QuorumWriter.FRESH.toNanos()) {
             throw new PutOffException("the workers' answers are too old");
           }
-          EpochCommit commit =
+          CommitOutcome commit =
               epoch.commit(
                   () -> stateToFollow(yieldToCutover),
                   state -> !shared.spare().isUsableAt(state),
@@ -236,9 +235,9 @@ final class EpochRound {
     }
   }
 
-  private EpochState stateToFollow(Runnable yieldToCutover) {
+  private CommitState stateToFollow(Runnable yieldToCutover) {
     boolean isFirst = ++attempts == 1;
-    EpochState state =
+    CommitState state =
         isFirst && now() - begunAt < RECENT.toNanos() && catalog.isNewestSeen(checked.snapshot())
             ? checked
             : read(admitted);
@@ -250,7 +249,7 @@ final class EpochRound {
   }
 
   /** This runs within the compare-and-set, and so decides. The first check only saves work. */
-  private void requireStillFit(EpochState state) {
+  private void requireStillFit(CommitState state) {
     boolean sameHead = attempts == 1 && state.snapshot().version() == checked.snapshot().version();
     boolean sameToken = state.token() == checked.token();
     if (!(sameHead && sameToken) && admit(admitted, List.of(), state).size() < admitted.size()) {
@@ -261,7 +260,8 @@ final class EpochRound {
   private void fail(Throwable failure) {
     failed = true;
     boolean isPutOff =
-        failure instanceof PutOffException || failure instanceof LoadCommitter.QuorumLostException;
+        failure instanceof PutOffException
+            || failure instanceof ReplicatedParts.QuorumLostException;
     if (isPutOff) {
       LOG.debug("an epoch of {} loads was put off", admitted.size(), failure);
     } else {

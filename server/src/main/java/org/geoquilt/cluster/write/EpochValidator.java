@@ -102,11 +102,7 @@ final class EpochValidator {
 
   private static Optional<CommitVerdict> checkLabel(LoadRequest request, LabelLookup labels) {
     try {
-      if (request.label() != null && request.recordsLabel()) {
-        labels.checkCanRecord(request.label(), request.user());
-      } else if (request.label() != null) {
-        labels.checkNotCommitted(request.label(), request.user());
-      }
+      labels.check(request);
       return Optional.empty();
     } catch (SqlException refusal) {
       if (refusal.state() == SqlState.UNAVAILABLE) {

@@ -13,11 +13,11 @@ import org.geoquilt.metadata.SnapshotPin;
 
 /**
  * Group commit, as one load sees it: its {@link UnsortedRows} go to a committer, which writes them
- * with those of other loads as one epoch. Whatever the committer cannot decide, the load does by
- * itself, so that it holds up no other and fails alone.
+ * with those of other loads as one epoch. Whatever the committer cannot decide, the load decides in
+ * a {@link Turn} of its own, so that it holds up no other and fails alone.
  */
 final class GroupCommit {
-  /** After so many verdicts that ask for another attempt, the load commits by itself. */
+  /** After so many verdicts that ask for another attempt, the load takes a turn. */
   private static final int MAX_ATTEMPTS = 8;
 
   private final Catalog catalog;
@@ -85,7 +85,7 @@ final class GroupCommit {
     return sorters.unsorted().orElseThrow();
   }
 
-  /** Returns nothing if the load has not committed, and must do so by itself. */
+  /** Returns nothing if the load has not committed, and must take a turn. */
   Optional<LoadRecord> commit(
       LoadRequest request, List<SmallLoad.SequenceOrigin> origins, LoadQueries queries) {
     Snapshot seen = writes.base();

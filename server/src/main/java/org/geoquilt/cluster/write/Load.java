@@ -41,6 +41,7 @@ public final class Load implements AutoCloseable {
   private final PartSorters sorters;
   private final WriteSet writes;
   private final UniqueKeyCheck keys;
+  private final ReplicatedParts parts;
   private final LoadCommitter committer;
   private final GroupCommit group;
   private final DefinitionEdits ddl;
@@ -65,7 +66,6 @@ public final class Load implements AutoCloseable {
       Transport transport,
       SortSpace room,
       Committers committers) {
-    long began = System.nanoTime();
     this.catalog = catalog;
     writes = new WriteSet(base);
     this.transport = transport;
@@ -74,8 +74,18 @@ public final class Load implements AutoCloseable {
         new PartSorters(
             catalog, lease, room, (table, part) -> writes.put(writes.edit(table).adding(part)));
     keys = new UniqueKeyCheck(writes, room);
+    parts = new ReplicatedParts(catalog, lease, writes, sorters, transport);
     committer =
-        new LoadCommitter(catalog, lease, writes, sorters, keys, preparation, transport, began);
+        new LoadCommitter(
+            catalog,
+            lease,
+            writes,
+            sorters,
+            keys,
+            preparation,
+            parts,
+            committers,
+            transport::nanoTime);
     group = new GroupCommit(catalog, committers, writes, sorters, keys);
     ddl =
         new DefinitionEdits(
@@ -144,7 +154,8 @@ public final class Load implements AutoCloseable {
 
   /** Sends the rows written so far to the workers, and returns a snapshot that includes them. */
   public Snapshot snapshot() {
-    return readable(committer.replicateForReading());
+    committer.seal();
+    return parts.replicateForReading();
   }
 
   /** The same for a statement, which must never see a key twice. It fails with 23505 instead. */
@@ -152,11 +163,6 @@ public final class Load implements AutoCloseable {
     Snapshot own = snapshot();
     keys.checkBase(own, queries);
     return own;
-  }
-
-  private Snapshot readable(boolean onlyAtNewReplicas) {
-    Snapshot own = writes.applyToBase();
-    return onlyAtNewReplicas ? own.withLayout(committer.layout()) : own;
   }
 
   /**
@@ -380,8 +386,7 @@ public final class Load implements AutoCloseable {
    * It may then be rebased and checked again. The commit checks whatever this has not.
    */
   public Optional<DuplicateKey> findDuplicate(LoadQueries queries) {
-    return keys.checkStatement(
-        queries, () -> readable(committer.replicateSealed()), this::snapshot);
+    return keys.checkStatement(queries, parts::replicateForReading, this::snapshot);
   }
 
   /** Takes the rows that were added since the last call for a sample of so many times as many. */
@@ -407,7 +412,7 @@ public final class Load implements AutoCloseable {
     committer.checkInCommit(check);
   }
 
-  /** That of its lease. */
+  /** Returns the id of its lease. */
   public long id() {
     return lease.id();
   }
@@ -425,7 +430,7 @@ public final class Load implements AutoCloseable {
       onCommit.accept(committed.version());
       return committed;
     } catch (RuntimeException | OutOfMemoryError failure) {
-      if (failure instanceof SqlException || !(committer.mayBeVisible() || group.mayBeVisible())) {
+      if (failure instanceof SqlException || !(parts.mayBeVisible() || group.mayBeVisible())) {
         throw failure;
       }
       throw new SqlException(
@@ -465,7 +470,7 @@ public final class Load implements AutoCloseable {
     closed = true;
     transport.close();
     lease.close();
-    committer.retractUnlessVisible();
+    parts.retractUnlessVisible();
     keys.close();
     sorters.close();
   }

@@ -4,10 +4,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.lock.CommitterElection;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
@@ -47,14 +51,23 @@ public final class LoadFactory {
             () -> new EpochTransport(client, openBytes),
             room,
             System::nanoTime);
-    committers = new RpcCommitters(new EpochQueue(own));
+    committers = new RpcCommitters(new CommitterThread(own).schedule());
   }
 
-  /** Lets the gateway of this name share one committer of small loads with the others. */
+  /** Lets the gateway of this name share one committer with the others. */
   public void serveOn(RpcServer server, String name, CommitterElection election) {
-    committers.serveOn(server, election);
+    committers.serveOn(server, name, election);
     server.serve(UNLISTED, _ -> new Unlisted(catalog.loadRecords().unlisted()));
     self = name;
+  }
+
+  /** Commits a change that has no rows, such as a named snapshot, in a turn of its own. */
+  public void commit(LoadRequest request, Function<Snapshot, CatalogChange> decide) {
+    try (Lease lease = catalog.openLoad(request.label());
+        TurnHolder turn = new TurnHolder(committers, Turn.Scope.NONE, System::nanoTime)) {
+      preparation.yieldToCutover();
+      catalog.commit(lease, request, turn::takeToCommit, decide);
+    }
   }
 
   /** Lists the cluster's loads. A small one that has just begun is known only to its gateway. */

@@ -27,12 +27,6 @@ public interface LoadPreparation {
     yieldToCutover();
   }
 
-  /** Called when a commit has often been overtaken. Other loads then yield to it, as to a move. */
-  default void claimPriority() {}
-
-  /** Called when that commit has ended, and never fails. */
-  default void releasePriority() {}
-
   /**
    * Called after a commit, and never fails. A large load that ran beside others waits a while for
    * its parts to be merged with theirs, so that the first queries need not.

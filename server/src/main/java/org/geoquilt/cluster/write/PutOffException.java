@@ -1,6 +1,6 @@
 package org.geoquilt.cluster.write;
 
-/** Ends an epoch that has certainly not committed, and whose loads should try again in another. */
+/** Ends an attempt to commit that has certainly failed, and whose loads should try again. */
 final class PutOffException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

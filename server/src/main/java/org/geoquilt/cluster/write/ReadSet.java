@@ -38,6 +38,10 @@ final class ReadSet {
     }
   }
 
+  List<Long> tables() {
+    return entries.stream().map(Rows::table).distinct().toList();
+  }
+
   long size() {
     return entries.stream().mapToLong(rows -> rows.ids().length).sum();
   }

@@ -1,7 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import java.util.Optional;
-import org.geoquilt.metadata.EpochState;
+import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.Lease;
 
 /**
@@ -12,29 +12,26 @@ import org.geoquilt.metadata.Lease;
 final class SpareLease {
   private Optional<Lease> spare = Optional.empty();
 
-  boolean exists() {
-    return spare.isPresent();
-  }
-
-  boolean isUsableAt(EpochState state) {
+  boolean isUsableAt(CommitState state) {
     return spare.filter(state::endsWith).isPresent();
   }
 
   /** Returns the lease if it is usable, and the caller must then close it. */
-  Optional<Lease> take(EpochState state) {
+  Optional<Lease> take(CommitState state) {
     Optional<Lease> taken = spare.filter(state::endsWith);
     taken.ifPresent(_ -> spare = Optional.empty());
     return taken;
   }
 
   void replace(Lease next) {
-    drop();
+    remove().ifPresent(Lease::close);
     spare = Optional.of(next);
   }
 
   /** An open lease keeps garbage collection away from all later ids, so an idle one must go. */
-  void drop() {
-    spare.ifPresent(Lease::close);
+  Optional<Lease> remove() {
+    Optional<Lease> removed = spare;
     spare = Optional.empty();
+    return removed;
   }
 }

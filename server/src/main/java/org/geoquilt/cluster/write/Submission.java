@@ -12,6 +12,10 @@ final class Submission {
   private static final long MAX_EPOCH_BYTES = 4 * UnsortedRows.MAX_BYTES;
 
   final SmallLoad load;
+
+  /** Its place among all the loads and turns that have come to the committer. */
+  final long position;
+
   final CompletableFuture<CommitVerdict> verdict = new CompletableFuture<>();
 
   /** When it arrived, on {@link System#nanoTime}'s scale. */
@@ -26,7 +30,8 @@ final class Submission {
   private KeyRanges lastKeys = KeyRanges.NONE;
   private boolean touchesLastKeys;
 
-  Submission(SmallLoad load) {
+  Submission(SmallLoad load, long position) {
+    this.position = position;
     this.load = load;
   }
 

@@ -298,6 +298,11 @@ final class UniqueKeyCheck implements AutoCloseable {
     }
   }
 
+  /** Returns the ids of the tables that the load has given new keys. */
+  Set<Long> tables() {
+    return Set.copyOf(progress.keySet());
+  }
+
   /** Whether the statements have checked all the keys that the load has written. */
   boolean areAllChecked() {
     return progress.values().stream().allMatch(known -> known.unchecked == Unchecked.NONE);

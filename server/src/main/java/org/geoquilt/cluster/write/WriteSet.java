@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -110,6 +111,18 @@ final class WriteSet {
 
   Collection<TableEdit> edits() {
     return edits.values();
+  }
+
+  /** Returns what the load's turn concerns, if it adds new keys to these tables. */
+  Turn.Scope scope(Set<Long> keysOf) {
+    Set<Long> rowsOf = new HashSet<>(reads.tables());
+    edits.values().stream()
+        .filter(edit -> edit.added().stream().anyMatch(Part::tombstones))
+        .forEach(edit -> rowsOf.add(edit.table().id()));
+    Set<Long> tables = new HashSet<>(edits.keySet());
+    tables.addAll(rowsOf);
+    appends.forEach(append -> tables.add(append.target().id()));
+    return new Turn.Scope(tables, rowsOf, keysOf);
   }
 
   /** The table's edit, which is an empty one if the load has not written to it. */

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -47,6 +47,10 @@ final class Client implements LoadPreparation {
       List.of(new Column("value", Type.BIGINT), new Column("place", Type.GEOMETRY));
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
   private static final String TABLE = "rows";
+
+  /** This kind of load only appends, and is small. */
+  private static final int ONLY_APPENDS = -1;
+
   private static final int ATTEMPTS = 3;
   private static final long LONGEST_TRANSACTION = 12_000;
 
@@ -54,15 +58,15 @@ final class Client implements LoadPreparation {
   private final Referee referee;
   private final Link link;
   private final Catalog catalog;
-  private final Optional<SimulatedCommitters> committers;
+  private final SimulatedCommitters committers;
 
   /** The referee's number for the attempt at hand, or 0 before it has begun to write. */
   private long load;
 
   private boolean readsOwnWrites;
+  private Runnable inCommit = () -> {};
 
-  /** Without committers, each of its loads commits by itself. */
-  Client(World world, Optional<SimulatedCommitters> committers) {
+  Client(World world, SimulatedCommitters committers) {
     this.committers = committers;
     this.world = world;
     referee = world.referee();
@@ -97,7 +101,58 @@ final class Client implements LoadPreparation {
 
   /** Only adds these values. Says whether that was acknowledged. */
   boolean add(Set<Long> values) {
-    return retry(labelOf(values), snapshot -> attempt(snapshot, values, 0));
+    return retry(labelOf(values), snapshot -> attempt(snapshot, values, ONLY_APPENDS));
+  }
+
+  /** Adds these values as a large load, which runs something in each attempt to commit. */
+  void addSlowly(Set<Long> values, Runnable deciding) {
+    readOwnWrites();
+    inCommit = deciding;
+    add(values);
+  }
+
+  /** Deletes the row with this value, as a small load. */
+  void deleteOne(long value) {
+    delete("delete " + value, row -> row.value() == value, _ -> {}, () -> {});
+  }
+
+  /** Deletes rows as a large load, each of whose searches for conflicts takes so long. */
+  void deleteEvenRowsSlowly(long millis) {
+    delete(
+        "delete even rows",
+        row -> row.value() % 2 == 0,
+        writes -> {
+          writes.snapshot();
+          world.time().sleep(1000);
+        },
+        () -> {
+          referee.count("slow searches");
+          world.time().sleep(millis);
+        });
+  }
+
+  private void delete(
+      String label, Predicate<SimulatedRow> which, Consumer<Load> before, Runnable searching) {
+    retry(
+        label,
+        snapshot -> {
+          List<SimulatedRow> deleted = read(snapshot).stream().filter(which).toList();
+          Set<Long> values = deleted.stream().map(SimulatedRow::value).collect(Collectors.toSet());
+          try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {
+            load =
+                referee.attempted(new Referee.Intent(label, snapshot.version(), Set.of(), values));
+            writes.delete(
+                snapshot.table(TABLE).orElseThrow().id(),
+                batch(deleted.stream().map(row -> placed(row.id(), row.value()))));
+            before.accept(writes);
+            LoadQueries queries =
+                (plan, head, _, answer) -> {
+                  count(plan, head, deleted, answer);
+                  searching.run();
+                };
+            referee.acknowledged(label, load, writes.commit(request(label), queries));
+          }
+        });
   }
 
   /** From now on, it sends each row to the workers as a part of its own. */
@@ -157,7 +212,7 @@ final class Client implements LoadPreparation {
 
   /** Half of a feed's loads are each the first of a producer. */
   private String labelOf(Set<Long> values) {
-    return committers.isPresent() && values.size() % 2 == 0
+    return committers.sharesEpochs() && values.size() % 2 == 0
         ? "producer:" + values + ":1"
         : values.toString();
   }
@@ -169,7 +224,9 @@ final class Client implements LoadPreparation {
     List<SimulatedRow> removed = kind < 3 ? List.of() : read(snapshot);
     long table = snapshot.table(TABLE).orElseThrow().id();
     try (Load writes = SimulatedTransport.begin(world, catalog, snapshot, this, committers)) {
-      boolean inParallel = committers.isEmpty() && world.random().nextBoolean();
+      writes.checkInCommit((_, _) -> inCommit.run());
+      boolean inParallel =
+          kind != ONLY_APPENDS && world.random().nextInt(committers.sharesEpochs() ? 6 : 2) == 0;
       if (kind == 3) {
         writes.truncate(table);
       } else {
@@ -299,7 +356,7 @@ final class Client implements LoadPreparation {
   void maintain() {
     try {
       catalog.maintain();
-      committers.ifPresent(SimulatedCommitters::maintain);
+      committers.maintain();
     } catch (SqlException _) {
       // A node tries again every second.
     }

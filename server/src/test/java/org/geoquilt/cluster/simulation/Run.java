@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.geoquilt.cluster.controller.SimulatedController;
 import org.geoquilt.cluster.write.SimulatedCommitters;
 
@@ -15,17 +17,20 @@ import org.geoquilt.cluster.write.SimulatedCommitters;
  * nemesis strikes. When the writers are done the faults stop, and the cluster must recover fully,
  * now and then without one worker that stays up but out of reach, or that can fetch nothing.
  *
- * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs, and who
- * now and then send the same load at once. Every third seed runs once more with history. Every
- * fourth also runs with writers that reload the table: they may leave it empty, their loads have
- * several parts, and orders to discard may be many seconds late. Every tenth runs a season, whose
- * named snapshot must outlast a truncation, purges and moves.
+ * <p>Each seed then runs again with a feed: more writers, whose small loads share epochs between
+ * the turns of large ones, and who now and then send the same load at once. Every third seed runs
+ * once more with history. Every fourth also runs with writers that reload the table: they may leave
+ * it empty, their loads have several parts, and orders to discard may be many seconds late. Every
+ * tenth runs a season, whose named snapshot must outlast a truncation, purges and moves. Every
+ * tenth runs a contest, in which a large deletion with slow searches meets a feed of small ones.
  */
 final class Run {
   private static final int WRITERS = 2;
   private static final int SEEDS_A_HISTORY = 3;
   private static final int SEEDS_A_RELOAD = 4;
   private static final int SEEDS_A_SEASON = 10;
+  private static final int SEEDS_A_CONTEST = 10;
+  private static final int CONTESTED_ROWS = 48;
   private static final int RELOADS_PER_WRITER = 5;
   private static final int FEED_WRITERS = 4;
   private static final int LOADS_PER_WRITER = 3;
@@ -36,11 +41,12 @@ final class Run {
   private final Timeline time;
   private final List<Client> clients = new ArrayList<>();
   private final boolean feeds;
-  private Optional<SimulatedCommitters> committers = Optional.empty();
+  private SimulatedCommitters committers;
   private Set<Long> lastValues = Set.of(1L);
   private int writing;
   private boolean reloads;
   private boolean isSeason;
+  private boolean isContest;
   private Optional<SimulatedHistory> history;
 
   private Run(long seed, boolean feeds) {
@@ -71,6 +77,12 @@ final class Run {
       run.writing = 1;
       of(seed, run, false).forEach((what, count) -> counts.merge(what, count, Long::sum));
     }
+    if (seed % SEEDS_A_CONTEST == 7) {
+      Run run = new Run(seed, true);
+      run.isContest = true;
+      run.writing = 1;
+      of(seed, run, false).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
     return counts;
   }
 
@@ -95,14 +107,10 @@ final class Run {
 
   private void start() {
     world.begin(empty -> Client.withTable(empty).withLayout(world.shuffled(empty.layout())));
-    if (feeds) {
-      committers = Optional.of(new SimulatedCommitters(world, world.referee()::count));
-    }
+    committers = new SimulatedCommitters(world, feeds, world.referee()::count);
     for (int writer = 0; writer < writing; writer++) {
       Client client = newClient();
-      Consumer<Client> job =
-          feeds ? this::feed : reloads ? this::reload : isSeason ? this::season : this::write;
-      time.spawn(() -> job.accept(client));
+      time.spawn(() -> job().accept(client));
     }
     for (String name : List.of("first", "second")) {
       SimulatedController controller = new SimulatedController(name, world);
@@ -119,6 +127,13 @@ final class Run {
     }
     recover(analyst);
     time.end();
+  }
+
+  private Consumer<Client> job() {
+    if (feeds) {
+      return isContest ? this::contest : this::feed;
+    }
+    return reloads ? this::reload : isSeason ? this::season : this::write;
   }
 
   private Client newClient() {
@@ -163,6 +178,24 @@ final class Run {
       other.maintain();
       time.sleep(world.random().nextLong(12_000));
     }
+    writing--;
+  }
+
+  /** Now and then the feed deletes one of the large load's rows, and only one may commit. */
+  private void contest(Client client) {
+    client.add(LongStream.range(0, CONTESTED_ROWS).boxed().collect(Collectors.toSet()));
+    for (long odd = 1; odd < CONTESTED_ROWS; odd += 2) {
+      long value = world.random().nextInt(CONTESTED_ROWS) == 0 ? odd - 1 : odd;
+      Client small = newClient();
+      writing++;
+      Runnable deletion =
+          () -> {
+            small.deleteOne(value);
+            writing--;
+          };
+      time.after(150 * odd, () -> time.spawn(deletion));
+    }
+    client.deleteEvenRowsSlowly(world.random().nextLong(300, 1200));
     writing--;
   }
 

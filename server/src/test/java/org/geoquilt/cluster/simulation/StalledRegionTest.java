@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -59,7 +58,7 @@ class StalledRegionTest {
     time.spawn(
         () -> {
           world.begin(empty -> Client.withTable(empty).withLayout(layout()));
-          var committers = Optional.of(new SimulatedCommitters(world, world.referee()::count));
+          var committers = new SimulatedCommitters(world, true, world.referee()::count);
           List.of("w0", "w1").forEach(name -> world.worker(name).setReachable(false));
           time.after(stallMillis, () -> world.worker("w0").setReachable(true));
           for (long load = 0; load < LOADS; load++) {

@@ -247,7 +247,7 @@ class LoadTest {
             new ControlClient(catalog, client),
             new Overtaken(new RpcTransport(client), () -> place("w2", "w3"), new HashSet<>()),
             new SortSpace(Volume.of(directory)),
-            Committers.NONE)) {
+            new LoneCommitter())) {
       long keyed =
           load.ddl()
               .create(
@@ -287,7 +287,7 @@ class LoadTest {
             new ControlClient(own, client),
             transport,
             space,
-            Committers.NONE)) {
+            new LoneCommitter())) {
       load.append(table, points(0, 100));
       load.snapshot();
       store.setFaults(

@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
@@ -53,7 +52,7 @@ public final class SimulatedTransport implements Transport {
       Catalog catalog,
       Snapshot snapshot,
       LoadPreparation control,
-      Optional<SimulatedCommitters> committers) {
+      SimulatedCommitters committers) {
     return new Load(
         catalog,
         snapshot,
@@ -61,7 +60,7 @@ public final class SimulatedTransport implements Transport {
         control,
         new SimulatedTransport(world, WritePatience.LOAD),
         ROOM,
-        committers.<Committers>map(each -> each::submit).orElse(Committers.NONE));
+        committers);
   }
 
   @Override

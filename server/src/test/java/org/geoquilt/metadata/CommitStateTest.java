@@ -14,7 +14,7 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class EpochStateTest {
+class CommitStateTest {
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
   private final Catalog other = new Catalog(ensemble.connect());
   private final List<String> calls = new ArrayList<>();
@@ -34,12 +34,12 @@ class EpochStateTest {
     other.create();
   }
 
-  private EpochState read() {
-    return committer.epochState(List.of("a", "b"));
+  private CommitState read() {
+    return committer.commitState(List.of("a", "b"));
   }
 
-  private EpochCommit commit(Lease lease, String label, Supplier<EpochState> states) {
-    return committer.commitEpoch(
+  private CommitOutcome commit(Lease lease, String label, Supplier<CommitState> states) {
+    return committer.commitAll(
         lease,
         Map.of(-1L, LoadRequest.of(label)),
         states,
@@ -52,7 +52,7 @@ class EpochStateTest {
     Lease spare = commit(committer.openWrite(), "a", this::read).nextLease().orElseThrow();
     calls.clear();
 
-    EpochState state = read();
+    CommitState state = read();
     assertThat(state.endsWith(spare)).isTrue();
     assertThat(state.labels().committed("a")).isPresent();
     commit(spare, "b", () -> state);
@@ -72,11 +72,11 @@ class EpochStateTest {
   @Test
   void testStateFromBeforeARevocationCommitsNothing() {
     Lease lease = committer.openWrite();
-    EpochState old = read();
+    CommitState old = read();
     assertThat(other.fence().resolve(other.fence().newTicket())).isEmpty();
-    Iterator<EpochState> states = Stream.of(old, read()).iterator();
+    Iterator<CommitState> states = Stream.of(old, read()).iterator();
 
-    EpochCommit commit = commit(lease, "a", states::next);
+    CommitOutcome commit = commit(lease, "a", states::next);
 
     assertThat(states).isExhausted();
     assertThat(commit.nextLease()).isEmpty();

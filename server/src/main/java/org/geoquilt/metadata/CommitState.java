@@ -11,12 +11,12 @@ import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**
- * All that the committer of an epoch needs of the catalog, read in one round trip. The head is read
- * first. Whoever revokes the token or records a label rewrites the head too, so a commit that
- * follows this very head knows that both are still as they were read.
+ * All that a commit of loads needs of the catalog, read in one round trip. The head is read first.
+ * Whoever revokes the token or records a label rewrites the head too, so a commit that follows this
+ * very head knows that both are still as they were read.
  */
-public final class EpochState {
-  /** The note by which a slow commit asks loads to let it go first. */
+public final class CommitState {
+  /** The note by which the controller asks loads to let it go first. */
   public static final String PRIORITY_NOTE = "claimed-right-of-way";
 
   private static final String PRIORITY =
@@ -35,7 +35,7 @@ public final class EpochState {
   private final Snapshot snapshot;
   private final LabelLookup labels;
 
-  EpochState(
+  CommitState(
       CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted) {
     long seen = versions.highestSeen();
     labels = loads.lookUp(wanted, paths -> readBefore(paths, entries.store()));

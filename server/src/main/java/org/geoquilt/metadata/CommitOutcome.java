@@ -1,0 +1,10 @@
+package org.geoquilt.metadata;
+
+import java.util.Optional;
+
+/**
+ * The version that some loads have committed as.
+ *
+ * @param nextLease a lease that the same transaction has opened for an epoch. The caller closes it
+ */
+public record CommitOutcome(long version, Optional<Lease> nextLease) {}
