@@ -1,5 +1,9 @@
 package org.geoquilt.scan;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.geoquilt.operator.TaskContext;
@@ -10,21 +14,30 @@ import org.geoquilt.storage.Segment;
  * The ski-rental rule for a value in the worker's cache: it is built once scans have done about as
  * much work for want of it as building it takes. Its price doubles each time that it has to be
  * built again, so values that do not fit the cache together cost little. For one thread, although
- * all threads pay into one account.
+ * all threads pay into one account, and only one of them builds at a time.
  */
 public final class Amortized<V> {
   private static final int MOST_DOUBLINGS = 8;
 
+  /** A task that waits for a build passes its checkpoint this often, and so many times at most. */
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private static final int MOST_PAUSES = 20;
+
   private final TaskContext context;
   private final Segment segment;
   private final Object key;
+  private final Class<V> type;
   private V value;
   private Account account;
 
   private record AccountKey(Object key) {}
 
-  /** Threads may race on it. A lost payment only delays a build. */
+  /** Threads may race on its numbers. A lost payment only delays a build. */
   private static final class Account {
+    /** The end of the build that is under way, or null. */
+    final AtomicReference<CountDownLatch> building = new AtomicReference<>();
+
     int paid;
     int builds;
   }
@@ -33,7 +46,8 @@ public final class Amortized<V> {
     this.context = context;
     this.segment = segment;
     this.key = key;
-    value = context.memory().cache().valueIfPresent(segment, key, type);
+    this.type = type;
+    lookAgain();
   }
 
   /** Null until it has been paid for. */
@@ -41,18 +55,36 @@ public final class Amortized<V> {
     return value;
   }
 
+  /** Takes the value if another task has built it meanwhile. */
+  public void lookAgain() {
+    value = value != null ? value : context.memory().cache().valueIfPresent(segment, key, type);
+  }
+
   /**
-   * Counts work that the missing value would have saved, and builds it if that pays its price. A
-   * build that returns null is tried again at twice the price.
+   * Counts work that the missing value would have saved, and builds it if that pays its price and
+   * no other task is building it. A build that returns null is tried again at twice the price.
    */
   public void pay(int work, int price, Supplier<V> build, ToLongFunction<V> bytes) {
     charge(work);
-    if (context.takesFastPath(account.paid >= price << Math.min(account.builds, MOST_DOUBLINGS))) {
+    if (!context.takesFastPath(account.paid >= price << Math.min(account.builds, MOST_DOUBLINGS))) {
+      return;
+    }
+    CountDownLatch end = new CountDownLatch(1);
+    if (!account.building.compareAndSet(null, end)) {
+      return;
+    }
+    try {
+      lookAgain();
+      if (value == null) {
+        account.builds++;
+        V built = build.get();
+        value =
+            built == null ? null : context.memory().cache().value(segment, key, () -> built, bytes);
+      }
+    } finally {
       account.paid = 0;
-      account.builds++;
-      V built = build.get();
-      value =
-          built == null ? null : context.memory().cache().value(segment, key, () -> built, bytes);
+      account.building.set(null);
+      end.countDown();
     }
   }
 
@@ -62,5 +94,18 @@ public final class Amortized<V> {
     account =
         account != null ? account : cache.value(segment, new AccountKey(key), Account::new, _ -> 0);
     account.paid += work;
+  }
+
+  /**
+   * Waits without a core while another task builds the value, for two seconds at most. The value
+   * may still be missing afterwards.
+   */
+  public void awaitBuild() {
+    CountDownLatch end = account == null ? null : account.building.get();
+    for (int pause = 0; end != null && end.getCount() > 0 && pause < MOST_PAUSES; pause++) {
+      context.idle(() -> Uninterruptibles.awaitUninterruptibly(end, PAUSE));
+      context.checkpoint();
+    }
+    lookAgain();
   }
 }

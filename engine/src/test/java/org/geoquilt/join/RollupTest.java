@@ -1,10 +1,14 @@
 package org.geoquilt.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.geoquilt.expression.Expressions.call;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.Part;
@@ -25,6 +29,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.scan.Amortized;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.TableSegments;
@@ -96,6 +101,77 @@ class RollupTest {
 
     assertThat(count(">=", 0)).isEqualTo(POINTS * 2 / 3);
     assertThat(worker.counts).containsKey("rollup");
+  }
+
+  @Test
+  void testScanUnderWayTakesTheRollupsThatOthersBuild() {
+    deleteFirst(5000);
+    AtomicBoolean isOvertaken = new AtomicBoolean();
+    worker.fastPaths = worthwhile -> worthwhile || isAskedBy("RollupReader");
+    worker.atCheckpoint =
+        () -> {
+          if (isAskedBy("SlotReader") && !isOvertaken.getAndSet(true)) {
+            IntStream.range(0, 6).forEach(_ -> count(">=", 0));
+            worker.counts.clear();
+          }
+        };
+
+    assertThat(count(">=", CODES / 2)).isEqualTo((POINTS - 5000) / 2);
+    assertThat(worker.counts.get("rollup")).isGreaterThan(POINTS / 4);
+  }
+
+  /** Each scan begins when the one before it has read a block, so none finds a rollup then. */
+  @Test
+  void testOverlappingScansLeaveMostRowsToRollups() {
+    AtomicInteger others = new AtomicInteger(5);
+    AtomicInteger blocks = new AtomicInteger();
+    worker.fastPaths = worthwhile -> worthwhile || isAskedBy("RollupReader");
+    worker.atCheckpoint =
+        () -> {
+          if (isAskedBy("SlotReader")
+              && blocks.incrementAndGet() % 2 == 0
+              && others.getAndDecrement() > 0) {
+            assertThat(count(">=", 0)).isEqualTo(POINTS);
+          }
+        };
+
+    assertThat(count(">=", 0)).isEqualTo(POINTS);
+    assertThat(others).hasValueLessThan(1);
+    assertThat(worker.counts.get("rollup")).isGreaterThan(2L * POINTS);
+  }
+
+  @Test
+  void testOnlyOneTaskBuildsAValueAtATime() {
+    Segment segment = worker.tables.get(1L).rows().getFirst().segment();
+    Amortized<String> first = new Amortized<>(worker, segment, "key", String.class);
+    Amortized<String> second = new Amortized<>(worker, segment, "key", String.class);
+    Supplier<String> never = () -> fail("a second build");
+
+    first.pay(
+        1,
+        1,
+        () -> {
+          second.pay(100, 1, never, _ -> 0);
+          return "built";
+        },
+        _ -> 0);
+    second.pay(100, 1, never, _ -> 0);
+
+    assertThat(second.get()).isEqualTo("built");
+  }
+
+  /** If RollupReader takes every path, each block is a chunk, and rollups still have a price. */
+  private static boolean isAskedBy(String type) {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .dropWhile(frame -> !frame.getClassName().endsWith(".SingleWorker"))
+                    .skip(1)
+                    .findFirst())
+        .orElseThrow()
+        .getClassName()
+        .endsWith("." + type);
   }
 
   private void addTable(long id, List<Geometry> shapes) {

@@ -28,6 +28,7 @@ final class SingleWorker implements TaskContext {
 
   KeyRanges ranges = KeyRanges.ALL;
   UnaryOperator<Boolean> fastPaths = worthwhile -> worthwhile;
+  Runnable atCheckpoint = () -> {};
 
   private final ShuffleFiles files = new ShuffleFiles();
   private final MemoryBudget memory =
@@ -115,5 +116,7 @@ final class SingleWorker implements TaskContext {
   }
 
   @Override
-  public void checkpoint() {}
+  public void checkpoint() {
+    atCheckpoint.run();
+  }
 }

@@ -50,7 +50,7 @@ final class RollupReader {
   private static final int CHUNK_ROWS = 1 << 21;
 
   /** A chunk gets a new rollup each time that it has lost so many more rows. */
-  private static final int DELETIONS_A_ROLLUP = 1 << 13;
+  static final int DELETIONS_A_ROLLUP = 1 << 13;
 
   /** A smaller segment is likely to be merged before its rollup has paid. */
   private static final int LEAST_SEGMENT_ROWS = 1 << 14;
@@ -67,12 +67,6 @@ final class RollupReader {
   private static final int LEAST_PASSES = 3;
 
   private static final int PASSES_OF_SPREAD = 3;
-
-  /** Filtering so many rows costs as much as aggregating one. */
-  private static final int FILTERED_ROWS_A_ROW = 10;
-
-  /** The unit in which work is paid, in aggregated rows. */
-  private static final int ROWS_A_UNIT = 64;
 
   /** A rollup's key lists the deleted rows of its sides, so they must be few. */
   private static final int MOST_DELETED_SHAPES = 1 << 10;
@@ -111,26 +105,10 @@ final class RollupReader {
   private record JoinsKey(
       HashCode digest, List<Object> sides, List<Integer> keyColumns, List<Integer> summedColumns) {}
 
-  /**
-   * The totals of some of a split's chunks, and the rows that are left to scan.
-   *
-   * @param accounts of the rollups that are missing, by their chunk
-   */
-  record Result(
-      List<SlottedPoints> batches,
-      RowRanges unread,
-      int chunkRows,
-      Map<Integer, Amortized<Rollup>> accounts) {
+  /** The totals of some of a split's chunks, and the rows that are left to scan. */
+  record Result(List<SlottedPoints> batches, RowRanges unread, MissingRollups missing) {
     Result(RowRanges unread) {
-      this(List.of(), unread, CHUNK_ROWS, Map.of());
-    }
-
-    /** Notes that so many rows of a block had to be aggregated. */
-    void charge(int block, int rows) {
-      Amortized<Rollup> account = accounts.get(block / (chunkRows / BlockRows.SIZE));
-      if (account != null) {
-        account.charge(rows / ROWS_A_UNIT);
-      }
+      this(List.of(), unread, new MissingRollups(CHUNK_ROWS, Map.of(), unread));
     }
   }
 
@@ -215,7 +193,7 @@ final class RollupReader {
     RowRanges atHome = scan.atHomeUnfiltered(context.ranges(), List.of());
     BitSet unread = atHome.groups(chunkRows);
     List<SlottedPoints> batches = new ArrayList<>();
-    Map<Integer, Amortized<Rollup>> accounts = new HashMap<>();
+    Map<Integer, MissingRollups.Chunk> missing = new HashMap<>();
     for (int chunk = unread.nextSetBit(0); chunk >= 0; chunk = unread.nextSetBit(chunk + 1)) {
       BitSet only = new BitSet();
       only.set(chunk);
@@ -224,33 +202,33 @@ final class RollupReader {
       int[] deleted = deletedAmong(rows, scan);
       Key key = new Key(joinsKey, rows, deleted.length / DELETIONS_A_ROLLUP);
       Amortized<Rollup> account = new Amortized<>(context, scan.segment, key, Rollup.class);
+      int pass = Math.ceilDiv(own.rows(), MissingRollups.ROWS_A_UNIT);
+      MissingRollups.Chunk source =
+          new MissingRollups.Chunk(
+              account,
+              pass * (LEAST_PASSES + chunk % PASSES_OF_SPREAD),
+              // The rows that a chain drops depend on its filters, which the rollup must not.
+              () ->
+                  new RollupBuilder(input, deleted)
+                      .build((hasChain ? atHome : joinable.get()).within(only, chunkRows), context),
+              rollup -> totals(rollup, deleted, input, needs));
+      source.pay(Math.ceilDiv(pass, MissingRollups.FILTERED_ROWS_A_ROW));
       if (account.get() == null) {
-        int pass = Math.ceilDiv(own.rows(), ROWS_A_UNIT);
-        // The rows that a chain drops depend on its filters, which the rollup must not.
-        account.pay(
-            Math.ceilDiv(pass, FILTERED_ROWS_A_ROW),
-            pass * (LEAST_PASSES + chunk % PASSES_OF_SPREAD),
-            () ->
-                new RollupBuilder(input, deleted)
-                    .build(hasChain ? own : joinable.get().within(only, chunkRows), context),
-            built -> built.heapBytes(DELETIONS_A_ROLLUP));
-      }
-      if (account.get() == null) {
-        accounts.put(chunk, account);
-      }
-      Rollup rollup = Rollup.TOO_LARGE.equals(account.get()) ? null : account.get();
-      int[] passing = rollup == null ? null : passing(rollup.tupleValues());
-      long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
-      if (byClass != null) {
-        batches.addAll(batches(scan, rollup.classes, byClass, needs));
+        missing.put(chunk, source);
+      } else if (source.addTotalsTo(batches)) {
         unread.clear(chunk);
       }
     }
-    return new Result(
-        batches,
-        unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows),
-        chunkRows,
-        accounts);
+    RowRanges left = unread.isEmpty() ? new RowRanges() : wanted.get().within(unread, chunkRows);
+    return new Result(batches, left, new MissingRollups(chunkRows, missing, left));
+  }
+
+  /** Returns null if the rollup cannot serve this task. */
+  private List<SlottedPoints> totals(
+      Rollup rollup, int[] deleted, RollupInput input, StoredTotals needs) {
+    int[] passing = Rollup.TOO_LARGE.equals(rollup) ? null : passing(rollup.tupleValues());
+    long[][] byClass = passing == null ? null : rollup.totals(passing, deleted, input);
+    return byClass == null ? null : batches(input.scan(), rollup.classes, byClass, needs);
   }
 
   private static boolean suits(SegmentScan scan, SlotReader.Joins joins) {

@@ -37,7 +37,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   /** Null unless totals may stand for a block. */
   private final BlockTotals totals;
 
-  private final RollupReader.Result rollups;
+  private final MissingRollups rollups;
   private final Buffers buffers;
 
   /** How many of the buffered points were divided into slots. */
@@ -75,7 +75,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       BlockCursor cursor,
       Joins joins,
       StoredTotals needs,
-      RollupReader.Result rollups,
+      MissingRollups rollups,
       Buffers buffers,
       TaskContext context) {
     this.scan = scan;
@@ -97,11 +97,14 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     while (cursor.hasNext() && buffers.rows.size < enoughRows) {
       context.checkpoint();
       int block = cursor.next();
+      if (rollups.replaces(block)) {
+        continue;
+      }
       boolean isIndexed = !blocksInDoubt.get(block);
       if (totals == null || !isIndexed || !totals.add(block, cursor)) {
         add(block, cursor.select(), isIndexed);
       } else {
-        rollups.charge(block, BlockRows.SIZE);
+        rollups.charge(BlockRows.SIZE);
         if (totals.size() >= enoughRows) {
           return totals.drain();
         }
@@ -113,7 +116,10 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     if (buffers.rows.size > 0) {
       return drain();
     }
-    return totals != null && totals.size() > 0 ? totals.drain() : endOfData();
+    if (totals != null && totals.size() > 0) {
+      return totals.drain();
+    }
+    return rollups.lateBatches().isEmpty() ? endOfData() : rollups.lateBatches().removeLast();
   }
 
   private void add(int block, int count, boolean isIndexed) {
@@ -147,7 +153,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
     }
     slotted += count;
-    rollups.charge(block, count);
+    rollups.charge(count);
   }
 
   private SlottedPoints drain() {

@@ -55,7 +55,7 @@ public final class StarReader {
         : Iterators.concat(
             rolledUp.batches().iterator(),
             Iterators.transform(
-                new SlotReader(split, cursor, joins, needs, rolledUp, buffers, context),
+                new SlotReader(split, cursor, joins, needs, rolledUp.missing(), buffers, context),
                 this::divide));
   }
 
