@@ -1,5 +1,9 @@
 package org.geoquilt.cli;
 
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.ITypeConverter;
+import org.geoquilt.client.backup.BackupFolder;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -17,8 +21,19 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Write one snapshot of all tables, and the users, to a new directory.")
 final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "BACKUP", description = "A directory that is new or empty.")
-  Path backup;
+  @Parameters(paramLabel = "BACKUP", converter = Addresses.OfBackup.class, description = "A directory that is new or empty, or s3://BUCKET/PREFIX.")
+  BackupFolder backup;
+
+  /**
+   * Writes only what has changed. Off by default because the backup then needs the earlier ones.
+   * Turn it on for frequent backups. See journal/chains-of-backups.md.
+   */
+  @Option(
+      names = "--since",
+      paramLabel = "EARLIER",
+      converter = Addresses.OfBackup.class,
+      description = "Write only the changes since this backup, which must be kept.")
+  BackupFolder since;
 
   @Option(
       names = "--jobs",
@@ -44,7 +59,7 @@ final class BackupCommand implements Callable<Integer> {
     try (SnapshotReaders readers =
             new SnapshotReaders(number -> server.open(number, "geoquilt backup"), jobs);
         RowBar progress = new RowBar()) {
-      manifest = new Backup(readers, backup, progress).run(!noSnapshots);
+      manifest = new Backup(readers, backup, progress).run(!noSnapshots, Optional.ofNullable(since), System.out::println);
     }
     manifest
         .namedSnapshots()
@@ -54,7 +69,9 @@ final class BackupCommand implements Callable<Integer> {
                     .gaps()
                     .forEach(
                         gap -> System.err.printf("Warning: the snapshot \"%s\" %s%n", name, gap)));
-    System.out.printf("Wrote %s to %s.%n", describe(manifest), backup);
+    System.out.printf(
+        "Wrote %s to %s%s.%n",
+        describe(manifest), backup, manifest.earlier().isPresent() ? ", on top of " + since : "");
     return 0;
   }
 

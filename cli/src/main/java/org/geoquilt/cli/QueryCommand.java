@@ -2,6 +2,7 @@ package org.geoquilt.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.geoquilt.client.source.OutputPlace;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -46,8 +47,12 @@ final class QueryCommand implements Callable<Integer> {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Where to write. Default: standard output.")
-  Path output;
+      converter = Addresses.OfOutput.class,
+      description = "Where to write: a path, or s3://BUCKET/KEY. Default: standard output.")
+  OutputPlace place;
+
+  /** The local file for that place, or null. */
+  private Path output;
 
   @Option(
       names = "--format",
@@ -67,6 +72,13 @@ final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
+    try (OutputPlace _ = place) {
+      output = place == null ? null : place.path();
+      return write();
+    }
+  }
+
+  private int write() throws IOException, SQLException, InterruptedException {
     if (files != null && (output == null || files < 1 || files > MOST_FILES)) {
       throw new ParameterException(
           spec.commandLine(), "--files needs --output, and is from 1 to " + MOST_FILES);
@@ -90,7 +102,8 @@ final class QueryCommand implements Callable<Integer> {
               : export.toFile(connection, output, progress);
     }
     if (output != null) {
-      System.out.printf("Wrote %s to %s.%n", RowBar.rows(rows), output);
+      place.publish();
+      System.out.printf("Wrote %s to %s.%n", RowBar.rows(rows), place.nameOf(output));
     }
     return 0;
   }
@@ -104,10 +117,11 @@ final class QueryCommand implements Callable<Integer> {
         RowBar progress = new RowBar()) {
       rows = export.toFiles(readers, output, progress);
     }
+    place.publish();
     System.out.printf(
         "Wrote %s to %s ... %s.%n",
         RowBar.rows(rows),
-        Export.numbered(output, 1, files),
+        place.nameOf(Export.numbered(output, 1, files)),
         Export.numbered(output, files, files).getFileName());
   }
 

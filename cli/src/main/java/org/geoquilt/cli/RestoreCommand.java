@@ -1,5 +1,6 @@
 package org.geoquilt.cli;
 
+import org.geoquilt.client.backup.BackupFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,8 +27,8 @@ import picocli.CommandLine.Parameters;
       "Users that the cluster lacks are made too."
     })
 final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "BACKUP", description = "What `backup` wrote.")
-  Path backup;
+  @Parameters(paramLabel = "BACKUP", converter = Addresses.OfBackup.class, description = "What `backup` wrote: a directory, or s3://BUCKET/PREFIX.")
+  BackupFolder backup;
 
   /**
    * Gains a trial of a backup without a cluster; the time saved was not measured. Off by default
@@ -36,7 +37,7 @@ final class RestoreCommand implements Callable<Integer> {
    */
   @Option(
       names = "--check",
-      description = "Only read and verify the whole backup. It needs no cluster.")
+      description = "Only read and verify the whole backup, and those that it depends on. It needs no cluster.")
   boolean check;
 
   @Option(

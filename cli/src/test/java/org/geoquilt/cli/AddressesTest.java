@@ -3,6 +3,7 @@ package org.geoquilt.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.geoquilt.client.backup.BackupFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ParameterException;
 class AddressesTest {
   private static final String REFUSAL = "is an address";
 
-  private static Path backupTarget(String argument) {
+  private static BackupFolder backupTarget(String argument) {
     BackupCommand command =
         CommandRunner.commandLine(List.of(BackupCommand.class))
             .parseArgs("backup", argument)
@@ -33,6 +34,7 @@ class AddressesTest {
   @ValueSource(
       strings = {
         "backup $",
+        "backup b --since $",
         "restore $ --check",
         "query 1 -o $",
         "query 1 --output=$ --files 2",
@@ -46,10 +48,11 @@ class AddressesTest {
         "bench mix --save-samples $"
       })
   void testEveryPathOfACommandRefusesAnAddress(String line) {
-    String[] arguments = line.replace("$", "s3://agency/nightly").split(" ", -1);
+    String address = (line.matches("(backup|restore|query) .*") ? "gs" : "s3") + "://agency/nightly";
+    String[] arguments = line.replace("$", address).split(" ", -1);
     assertThatThrownBy(() -> CommandRunner.commandLine(Main.COMMANDS).parseArgs(arguments))
         .isInstanceOf(ParameterException.class)
-        .hasMessageContaining("s3://agency/nightly " + REFUSAL);
+        .hasMessageContaining(address + " " + REFUSAL);
   }
 
   @ParameterizedTest
@@ -75,7 +78,14 @@ class AddressesTest {
   @ValueSource(
       strings = {"s3", "nightly-02:30", "2026-05-01T02:30:00/full", "/srv//a", "./s3:/agency/a"})
   void testLocalNameMayHaveAColon(String name) {
-    assertThat(backupTarget(name)).isEqualTo(Path.of(name));
+    assertThat(((BackupFolder.Local) backupTarget(name)).directory()).isEqualTo(Path.of(name));
+  }
+
+  @Test
+  void testBackupTakesABucketsAddressForWhatItIs() {
+    assertThat(backupTarget("s3://agency/nightly/"))
+        .isInstanceOf(BackupFolder.InBucket.class)
+        .hasToString("s3://agency/nightly");
   }
 
   @Test

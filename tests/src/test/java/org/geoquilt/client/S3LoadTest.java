@@ -31,47 +31,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** Reads from MinIO on loopback. Every client is given its endpoint, region and keys. */
 @Tag("peers")
 class S3LoadTest {
-  private static final Path MINIO = Path.of(System.getProperty("minio", "target/peers/bin/minio"));
-  private static final String KEY = "tester";
-  private static final String SECRET = UUID.randomUUID().toString();
-
-  private static Process server;
-  private static String endpoint;
-  private static S3Client client;
+  private static Minio minio;
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
-    assumeTrue(Files.isExecutable(MINIO), ".ci/run installs MinIO where it finds micromamba");
-    String address = "127.0.0.1:" + FreePorts.take(1);
-    endpoint = "http://" + address;
-    Path log = directory.resolve("log");
-    ProcessBuilder command =
-        new ProcessBuilder(MINIO.toString(), "server", "--address", address, directory + "/data");
-    command
-        .environment()
-        .putAll(
-            Map.of(
-                "MINIO_ROOT_USER",
-                KEY,
-                "MINIO_ROOT_PASSWORD",
-                SECRET,
-                "MINIO_UPDATE",
-                "off",
-                "MINIO_BROWSER",
-                "off",
-                "HOME",
-                directory.toString()));
-    server = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
-    client =
-        S3Client.builder()
-            .endpointOverride(URI.create(endpoint))
-            .forcePathStyle(true)
-            .region(Region.US_EAST_1)
-            .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
-            .build();
-    while (!isReady()) {
-      assertThat(server.waitFor(Duration.ofMillis(100))).as(Files.readString(log)).isFalse();
-    }
+    minio = Minio.start(directory);
+    S3Client client = minio.client();
     client.createBucket(request -> request.bucket("birds"));
     for (String key :
         List.of(
@@ -86,20 +51,10 @@ class S3LoadTest {
     }
   }
 
-  private static boolean isReady() {
-    try {
-      client.listBuckets();
-      return true;
-    } catch (SdkException _) {
-      return false;
-    }
-  }
-
   @AfterAll
-  static void stop() throws InterruptedException {
-    if (server != null) {
-      server.destroyForcibly().waitFor();
-      client.close();
+  static void stop() {
+    if (minio != null) {
+      minio.close();
     }
   }
 
@@ -107,9 +62,9 @@ class S3LoadTest {
     return new SourceResolver(
         Map.of(
             "AWS_ENDPOINT_URL",
-            endpoint,
+            Minio.endpointAt(minio.port()),
             "AWS_ACCESS_KEY_ID",
-            KEY,
+            Minio.KEY,
             "AWS_SECRET_ACCESS_KEY",
             secret),
         InputStream.nullInputStream(),
@@ -118,7 +73,7 @@ class S3LoadTest {
 
   @Test
   void testPrefixStandsForTheObjectsUnderIt() throws IOException {
-    try (SourceResolver sources = resolver(SECRET)) {
+    try (SourceResolver sources = resolver(Minio.SECRET)) {
       List<SourceFile> files = sources.resolve("s3://birds/p", null);
       assertThat(files)
           .extracting(SourceFile::name)
@@ -131,7 +86,7 @@ class S3LoadTest {
 
   @Test
   void testShapefileComesWithItsSidecars() throws IOException {
-    try (SourceResolver sources = resolver(SECRET)) {
+    try (SourceResolver sources = resolver(Minio.SECRET)) {
       List<SourceFile> files = sources.resolve("s3://birds/s/a.shp", null);
       assertThat(files).hasSize(1);
       assertThat(files.getFirst().sidecar("dbf").orElseThrow().localPath()).hasContent("s/a.dbf");
@@ -140,7 +95,7 @@ class S3LoadTest {
 
   @Test
   void testMissingObjectAndWrongKeyAreNamed() throws IOException {
-    try (SourceResolver sources = resolver(SECRET);
+    try (SourceResolver sources = resolver(Minio.SECRET);
         SourceResolver stranger = resolver("wrong")) {
       assertThatThrownBy(() -> sources.resolve("s3://birds/none.csv", null))
           .hasMessage("s3://birds/none.csv has no files");

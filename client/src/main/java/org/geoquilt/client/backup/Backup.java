@@ -1,5 +1,7 @@
 package org.geoquilt.client.backup;
 
+import java.util.function.Consumer;
+import java.util.Optional;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
@@ -29,20 +31,51 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /**
- * Writes one snapshot of every table to a directory. A large table has a file for each reader.
- * Loads and queries go on meanwhile.
+ * Writes one snapshot of every table to a folder, or only its changes since an earlier backup. A
+ * large table has a file for each reader. Loads and queries go on meanwhile. It runs once.
  */
-public record Backup(SnapshotReaders readers, Path directory, RowCounter progress) {
+public final class Backup {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final long LEAST_ROWS_A_FILE = 2000;
 
-  /** The directory must be new or empty. If this throws, it has no manifest. */
+  private final SnapshotReaders readers;
+  private final BackupFolder folder;
+  private final RowCounter progress;
+  private Optional<Increments> increments = Optional.empty();
+  private int nextFile = 1;
+
+  /** Gives the entries of a table whose rows need not all be read, and otherwise none. */
+  private interface Shortcut {
+    List<Manifest.Rows> of(String table) throws IOException, SQLException, InterruptedException;
+  }
+
+  public Backup(SnapshotReaders readers, BackupFolder folder, RowCounter progress) {
+    this.readers = readers;
+    this.folder = folder;
+    this.progress = progress;
+  }
+
+  public Backup(SnapshotReaders readers, Path directory, RowCounter progress) {
+    this(readers, BackupFolder.of(directory), progress);
+  }
+
+  /** The folder must be new or empty. If this throws, it has no manifest. */
   public Manifest run() throws IOException, SQLException, InterruptedException {
     return run(true);
   }
 
   /** The same, with or without the named snapshots. */
   public Manifest run(boolean withSnapshots)
+      throws IOException, SQLException, InterruptedException {
+    return run(withSnapshots, Optional.empty(), _ -> {});
+  }
+
+  /**
+   * The same, on top of an earlier backup if one is given.
+   *
+   * @param remarks told of whatever is written whole all the same
+   */
+  public Manifest run(boolean withSnapshots, Optional<BackupFolder> since, Consumer<String> remarks)
       throws IOException, SQLException, InterruptedException {
     readers.liftStatementTimeout();
     Connection connection = readers.first();
@@ -55,10 +88,16 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     List<SavedLabel> labels = SavedLabel.readAll(connection, snapshot);
     List<List<String>> audit = SavedAudit.read(connection);
     List<List<String>> dependencies = dependencies();
-    makeDirectory();
-    AtomicInteger nextFile = new AtomicInteger(1);
-    List<Manifest.Rows> tables = saveAll(definitions, List.of(), nextFile);
-    Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables, nextFile) : Map.of();
+    String lineage = Increments.lineage(connection);
+    if (since.isPresent()) {
+      increments = Increments.after(new BackupChain(since.get()), connection, snapshot, remarks);
+    }
+    folder.create();
+    List<Manifest.Rows> tables = saveAll(definitions, this::saveChanges);
+    Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables) : Map.of();
+    boolean inherits =
+        Stream.concat(tables.stream(), snapshots.values().stream().flatMap(each -> each.tables().stream()))
+            .anyMatch(rows -> rows.kind() == Manifest.Rows.Kind.INHERITED);
     Manifest manifest =
         new Manifest(
             snapshot,
@@ -69,13 +108,15 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
             audit,
             dependencies,
             List.of(),
-            snapshots);
-    manifest.writeTo(directory);
+            snapshots,
+            lineage,
+            inherits ? Optional.of(increments.orElseThrow().earlier().seenFrom(folder)) : Optional.empty());
+    manifest.writeTo(folder);
     return manifest;
   }
 
   /** A table that has not changed since a snapshot shares the files of the present. */
-  private Map<String, Manifest> saveSnapshots(List<Manifest.Rows> present, AtomicInteger nextFile)
+  private Map<String, Manifest> saveSnapshots(List<Manifest.Rows> present)
       throws IOException, SQLException, InterruptedException {
     Map<String, Manifest> snapshots = new TreeMap<>();
     Set<List<String>> unchanged =
@@ -90,15 +131,19 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
       String name = named.getFirst();
       readers.readAsOf(name);
       List<Manifest.Definition> definitions = definitions();
-      List<Manifest.Rows> shared =
-          present.stream().filter(file -> unchanged.contains(List.of(name, file.table()))).toList();
+      long version = Long.parseLong(named.get(1));
+      Shortcut shared =
+          table ->
+              unchanged.contains(List.of(name, table))
+                  ? present.stream().filter(file -> file.table().equals(table)).toList()
+                  : increments.flatMap(earlier -> earlier.ofSnapshot(name, version, table)).stream().toList();
       snapshots.put(
           name,
           new Manifest(
-              Long.parseLong(named.get(1)),
+              version,
               named.get(2),
               definitions,
-              saveAll(definitions, shared, nextFile),
+              saveAll(definitions, shared),
               List.of(),
               List.of(),
               dependencies(),
@@ -108,17 +153,13 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     return snapshots;
   }
 
-  /** Returns the files of all tables. Those that have been saved already are not read again. */
-  private List<Manifest.Rows> saveAll(
-      List<Manifest.Definition> definitions, List<Manifest.Rows> saved, AtomicInteger nextFile)
+  private List<Manifest.Rows> saveAll(List<Manifest.Definition> definitions, Shortcut shortcut)
       throws IOException, SQLException, InterruptedException {
-    List<Manifest.Rows> files = new ArrayList<>(saved);
-    Set<String> done = saved.stream().map(Manifest.Rows::table).collect(Collectors.toSet());
+    List<Manifest.Rows> files = new ArrayList<>();
     for (Manifest.Definition definition : definitions) {
-      if (definition.kind().equals("table") && !done.contains(definition.name())) {
-        List<Manifest.Rows> written = save(definition.name(), nextFile.get());
-        nextFile.addAndGet(written.size());
-        files.addAll(written);
+      if (definition.kind().equals("table")) {
+        List<Manifest.Rows> known = shortcut.of(definition.name());
+        files.addAll(known.isEmpty() ? saveWhole(definition.name()) : known);
       }
     }
     return files;
@@ -128,7 +169,7 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     if (TextResults.values(
             readers.first(),
             "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace"
-                + " WHERE nspname = 'system' AND relname = 'dependencies'")
+                + " WHERE nspname = 'system' AND relname = 'lineages'")
         .isEmpty()) {
       throw new IllegalStateException(
           "the cluster runs an earlier release; back it up with that release's command");
@@ -148,45 +189,73 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
     return TextResults.rows(readers.first(), RestoredBindings.DEPENDENCIES);
   }
 
-  private void makeDirectory() throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
-      if (files.findAny().isPresent()) {
-        throw new IllegalArgumentException(directory + " is not empty; give a new directory");
-      }
-    }
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-    AtomicFile.syncName(directory);
+  private long count(String table) throws SQLException {
+    String query = "SELECT count(*) FROM " + ListedName.parse(table).sql();
+    return Long.parseLong(TextResults.values(readers.first(), query).getFirst());
   }
 
-  private List<Manifest.Rows> save(String table, int firstFile)
+  private List<Manifest.Rows> saveWhole(String table)
       throws IOException, SQLException, InterruptedException {
     String name = ListedName.parse(table).sql();
-    long rows =
-        Long.parseLong(
-            TextResults.values(readers.first(), "SELECT count(*) FROM " + name).getFirst());
+    return save(table, name, "SELECT 1 FROM " + name, count(table), Manifest.Rows.Kind.STORED);
+  }
+
+  /** Returns nothing if the table must be written whole. */
+  private List<Manifest.Rows> saveChanges(String table)
+      throws IOException, SQLException, InterruptedException {
+    Increments.Change change =
+        increments.isEmpty() ? null : increments.get().of(table, count(table)).orElse(null);
+    if (change == null) {
+      return List.of();
+    }
+    List<Manifest.Rows> files = new ArrayList<>(List.of(change.inherited()));
+    files.addAll(save(table, change.added(), Manifest.Rows.Kind.STORED));
+    files.addAll(save(table, change.removed(), Manifest.Rows.Kind.REMOVED));
+    return files;
+  }
+
+  private List<Manifest.Rows> save(String table, Increments.Selection rows, Manifest.Rows.Kind kind)
+      throws IOException, SQLException, InterruptedException {
+    return rows.rows() == 0
+        ? List.of()
+        : save(table, "(" + rows.query() + ")", rows.query(), rows.rows(), kind);
+  }
+
+  /** COPY reads the source, which has so many rows, and which is divided as the query would be. */
+  private List<Manifest.Rows> save(
+      String table, String source, String query, long rows, Manifest.Rows.Kind kind)
+      throws IOException, SQLException, InterruptedException {
     progress.begin(table, rows);
     Manifest.Rows[] files =
         new Manifest.Rows[Math.clamp(rows / LEAST_ROWS_A_FILE, 1, readers.count())];
+    int first = nextFile;
+    nextFile += files.length;
     readers.inShards(
-        "SELECT 1 FROM " + name,
+        query,
         files.length,
-        (number, reader) ->
-            files[number] = save(reader, table, (firstFile + number) + ".copy.zst"));
+        (number, reader) -> {
+          String file = (first + number) + ".copy.zst";
+          CopyOut copy =
+              reader
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyOut("COPY " + source + " TO STDOUT (FORMAT backup)");
+          String sha256 = write(copy, file);
+          files[number] =
+              new Manifest.Rows(table, file, copy.getHandledRowCount(), sha256, true, kind);
+        });
     long saved = Stream.of(files).mapToLong(Manifest.Rows::count).sum();
     if (saved != rows) {
       throw new IllegalStateException(
-          "%s has %d rows, but %d were read".formatted(name, rows, saved));
+          "%s has %d rows, but %d were read".formatted(source, rows, saved));
     }
     return List.of(files);
   }
 
-  private Manifest.Rows save(Connection connection, String table, String file)
-      throws IOException, SQLException {
-    String sql = "COPY " + ListedName.parse(table).sql() + " TO STDOUT (FORMAT backup)";
-    CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
-    try (AtomicFile unpublished = new AtomicFile(directory.resolve(file))) {
-      HashingOutputStream hashed =
-          new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(unpublished.path()));
+  /** Returns the file's checksum. */
+  private String write(CopyOut copy, String name) throws IOException, SQLException {
+    try (BackupFolder.NewFile file = folder.write(name)) {
+      HashingOutputStream hashed = new HashingOutputStream(Hashing.sha256(), file.stream());
       try (OutputStream out =
           new BufferedOutputStream(new ZstdOutputStream(hashed, 1), BUFFER_BYTES)) {
         for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
@@ -194,9 +263,8 @@ public record Backup(SnapshotReaders readers, Path directory, RowCounter progres
           progress.row();
         }
       }
-      unpublished.publish();
-      return new Manifest.Rows(
-          table, file, copy.getHandledRowCount(), hashed.hash().toString(), true);
+      file.publish();
+      return hashed.hash().toString();
     }
   }
 }

@@ -2,6 +2,9 @@ package org.geoquilt.client.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.NoSuchFileException;
+import java.io.InputStream;
+import java.util.Optional;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -32,20 +35,22 @@ import org.geoquilt.data.format.Quoting;
  * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
  *
  * <pre>
- * File       := {"format": 4, "sha256": hex, "backup": Backup}
+ * File       := {"format": 4 or 5, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
  *                "audit": [[text*]*], "dependencies": [[text, text]*], "gaps": [text*],
- *                "snapshots": [Named*]}
+ *                "snapshots": [Named*], "lineage": text, "earlier": Earlier or absent}
+ * Earlier    := {"address": text, "relative": text, "sha256": hex}
  * Named      := {"name": text, "backup": Backup}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
- * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean}
+ * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean,
+ *                "kind": "REMOVED", "INHERITED" or absent}
  * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text,
  *                "plain": true or absent}
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
- * Format 3 has no dependencies, gaps or plain labels.
+ * Format 3 has no dependencies, gaps or plain labels. Only a backup that depends on an earlier one has format 5.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -54,6 +59,7 @@ import org.geoquilt.data.format.Quoting;
  * @param dependencies the rows of {@code system.dependencies}
  * @param gaps says what history had given up of a snapshot before that was named
  * @param namedSnapshots the tables of each named snapshot. They may share files with the others
+ * @param lineage the row of {@code system.lineages} in which {@code snapshot} counts, or empty
  */
 public record Manifest(
     long snapshot,
@@ -64,9 +70,12 @@ public record Manifest(
     List<List<String>> audit,
     List<List<String>> dependencies,
     List<String> gaps,
-    Map<String, Manifest> namedSnapshots) {
+    Map<String, Manifest> namedSnapshots,
+    String lineage,
+    Optional<Earlier> earlier) {
   static final String FILE = "manifest.json";
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
+  private static final int FORMAT_WITHOUT_EARLIER = 4;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -117,7 +126,54 @@ public record Manifest(
    * @param numbered whether a line has the row's id and all its columns. Otherwise it has those
    *     that are not generated
    */
-  public record Rows(String table, String file, long count, String sha256, boolean numbered) {}
+  public record Rows(String table, String file, long count, String sha256, boolean numbered, Kind kind) {
+    /** What an entry says of its table's rows. */
+    public enum Kind {
+      STORED,
+      /** The file's lines are the ids of rows in earlier backups, which the table has lost. */
+      REMOVED,
+      /**
+       * The table has so many rows in the earlier backup. In place of a file stands the name of a
+       * snapshot there, or nothing for that backup's own version.
+       */
+      INHERITED
+    }
+
+    static Rows inherited(String table, String snapshot, long count) {
+      return new Rows(table, snapshot, count, "", true, Kind.INHERITED);
+    }
+
+    static long total(List<Rows> entries) {
+      return entries.stream()
+          .mapToLong(each -> each.kind == Kind.REMOVED ? -each.count : each.count)
+          .sum();
+    }
+  }
+
+  /**
+   * The backup on which one depends.
+   *
+   * @param relative the way to it from the later one, for when both have been moved
+   * @param sha256 the checksum of its manifest
+   */
+  public record Earlier(String address, String relative, String sha256) {}
+
+  /** A manifest with its checksum. */
+  record Stored(Manifest manifest, String sha256) {}
+
+  /** A manifest on which no later backup can build, and which depends on none. */
+  public Manifest(
+      long snapshot,
+      String taken,
+      List<Definition> definitions,
+      List<Rows> tables,
+      List<SavedLabel> labels,
+      List<List<String>> audit,
+      List<List<String>> dependencies,
+      List<String> gaps,
+      Map<String, Manifest> namedSnapshots) {
+    this(snapshot, taken, definitions, tables, labels, audit, dependencies, gaps, namedSnapshots, "", Optional.empty());
+  }
 
   /** A manifest without an audit, dependencies, gaps and named snapshots. */
   public Manifest(
@@ -148,16 +204,20 @@ public record Manifest(
   }
 
   public long rows() {
-    return tables.stream().mapToLong(Rows::count).sum();
+    return Rows.total(tables);
   }
 
   public void writeTo(Path directory) throws IOException {
+    writeTo(BackupFolder.of(directory));
+  }
+
+  void writeTo(BackupFolder folder) throws IOException {
     JsonNode content = toJson();
-    ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
-    try (AtomicFile unpublished = new AtomicFile(directory.resolve(FILE))) {
-      Files.writeString(unpublished.path(), file.set("backup", content).toPrettyString());
-      unpublished.publish();
-    }
+    ObjectNode file =
+        JSON.createObjectNode()
+            .put("format", earlier.isPresent() ? FORMAT : FORMAT_WITHOUT_EARLIER)
+            .put("sha256", digest(content));
+    folder.write(FILE, file.set("backup", content).toPrettyString().getBytes(UTF_8));
   }
 
   private JsonNode toJson() {
@@ -173,13 +233,16 @@ public record Manifest(
     }
     ArrayNode files = backup.putArray("tables");
     for (Rows each : tables) {
-      files
+      ObjectNode file = files
           .addObject()
           .put("table", each.table)
           .put("file", each.file)
           .put("count", each.count)
           .put("sha256", each.sha256)
           .put("numbered", each.numbered);
+      if (each.kind != Rows.Kind.STORED) {
+        file.put("kind", each.kind.name());
+      }
     }
     labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
     ArrayNode loads = backup.putArray("loads");
@@ -190,6 +253,14 @@ public record Manifest(
     ArrayNode snapshots = backup.putArray("snapshots");
     namedSnapshots.forEach(
         (name, each) -> snapshots.addObject().put("name", name).set("backup", each.toJson()));
+    backup.put("lineage", lineage);
+    earlier.ifPresent(
+        link ->
+            backup
+                .putObject("earlier")
+                .put("address", link.address)
+                .put("relative", link.relative)
+                .put("sha256", link.sha256));
     return backup;
   }
 
@@ -217,14 +288,18 @@ public record Manifest(
                     text(each, "file"),
                     each.path("count").asLong(),
                     text(each, "sha256"),
-                    each.path("numbered").asBoolean())),
+                    each.path("numbered").asBoolean(),
+ Rows.Kind.valueOf(each.path("kind").asText(Rows.Kind.STORED.name())))),
         list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
         list(backup.path("audit"), row -> list(row, JsonNode::asText)),
         list(backup.path("dependencies"), row -> list(row, JsonNode::asText)),
         list(backup.path("gaps"), JsonNode::asText),
         Streams.stream(backup.path("snapshots"))
             .collect(
-                Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))));
+                Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))),
+        text(backup, "lineage"),
+        Optional.ofNullable(backup.get("earlier"))
+            .map(link -> new Earlier(text(link, "address"), text(link, "relative"), text(link, "sha256"))));
   }
 
   private static String text(JsonNode object, String key) {
@@ -237,28 +312,13 @@ public record Manifest(
 
   /** The manifest in a directory, once every file that it names has passed its checksum. */
   public static Manifest verified(Path directory) throws IOException {
-    Manifest manifest = read(directory.resolve(FILE));
-    for (Rows rows :
-        manifest.withSnapshots().stream()
-            .flatMap(each -> each.tables.stream())
-            .distinct()
-            .toList()) {
-      Path file = directory.resolve(rows.file);
-      if (rows.file.contains("/")
-          || !Files.isRegularFile(file)
-          || !digest(file).equals(rows.sha256)) {
-        throw damaged(file);
-      }
-    }
-    return manifest;
+    return new BackupChain(BackupFolder.of(directory)).verified().manifest();
   }
 
-  private static Manifest read(Path path) throws IOException {
-    if (!Files.exists(path)) {
-      throw new IOException(path.getParent() + " is not a finished backup: it has no " + FILE);
-    }
-    try {
-      JsonNode file = JSON.readTree(path.toFile());
+  static Stored read(BackupFolder folder) throws IOException {
+    String path = folder.addressOf(FILE);
+    try (InputStream in = folder.read(FILE)) {
+      JsonNode file = JSON.readTree(in);
       int format = file.path("format").asInt(FORMAT);
       if (format < 1 || format > FORMAT) {
         throw new IOException(
@@ -270,7 +330,9 @@ public record Manifest(
       if (format < 3) {
         quoteNames(file.path("backup"));
       }
-      return of(file.get("backup"));
+      return new Stored(of(file.get("backup")), text(file, "sha256"));
+    } catch (NoSuchFileException _) {
+      throw new IOException(folder + " is not a finished backup: it has no " + FILE);
     } catch (JacksonException e) {
       throw damaged(path);
     }
@@ -289,15 +351,11 @@ public record Manifest(
                                 .put(key, new ListedName(null, text(each, key)).text())));
   }
 
-  static IOException damaged(Path file) {
+  static IOException damaged(String file) {
     return new IOException("the backup cannot be used: " + file + " is damaged or missing");
   }
 
   private static String digest(JsonNode content) {
     return Hashing.sha256().hashString(content.toString(), UTF_8).toString();
-  }
-
-  private static String digest(Path file) throws IOException {
-    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -33,7 +34,7 @@ import org.geoquilt.client.load.BulkLoad;
  *
  * @param remarks told of whatever does not come back as it was
  */
-public record Restore(Connection connection, Path directory, Consumer<String> remarks) {
+public record Restore(Connection connection, BackupFolder folder, Consumer<String> remarks) {
 
   /** The defaults of roles, which an earlier attempt may have restored, must not stop it. */
   private static final String OWN_SETTINGS =
@@ -51,14 +52,19 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     this(connection, directory, _ -> {});
   }
 
-  /** Reads the whole backup as {@link #run} would, and fails where that would find it damaged. */
-  public static Manifest check(Path directory) throws IOException {
-    Manifest manifest = consistent(Manifest.verified(directory), directory);
-    for (RowFiles table :
-        manifest.withSnapshots().stream()
-            .flatMap(each -> filesOf(each, directory).stream())
-            .distinct()
-            .toList()) {
+  public Restore(Connection connection, Path directory, Consumer<String> remarks) {
+    this(connection, BackupFolder.of(directory), remarks);
+  }
+
+  /** Reads the whole chain as {@link #run} would, and fails where that would find it damaged. */
+  public static Manifest check(BackupFolder folder) throws IOException {
+    BackupChain chain = new BackupChain(folder).verified();
+    Manifest manifest = consistent(chain.manifest(), folder);
+    Set<RowFiles> tables = new HashSet<>();
+    for (Manifest version : manifest.withSnapshots()) {
+      tables.addAll(filesOf(version, chain));
+    }
+    for (RowFiles table : tables) {
       table.survey();
     }
     return manifest;
@@ -83,12 +89,14 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     try (Statement settings = connection.createStatement()) {
       settings.execute(OWN_SETTINGS);
     }
-    Manifest backup = selection.versionIn(Manifest.verified(directory));
+    BackupChain chain = new BackupChain(folder).verified();
+    Manifest backup = selection.versionIn(chain.manifest());
     Manifest manifest =
         consistent(
             selection.from(
                 backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
-            directory);
+            folder);
+    List<RowFiles> saved = filesOf(manifest, chain);
     OwnerlessBackup.of(backup).setSearchPath(connection);
     List<Manifest.Definition> before = Manifest.Definition.readAll(connection);
     RestoredBindings bindings = new RestoredBindings(before, backup);
@@ -130,9 +138,9 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         new SavedRoles(connection, manifest.definitions(), allowsLogins).restore();
 
     List<String> ofSystems =
-        mergesSystems ? new SavedSystems(connection, directory, backup).restore() : List.of();
+        mergesSystems ? new SavedSystems(connection, chain, backup).restore() : List.of();
     List<RowFiles> tables =
-        filesOf(manifest, directory).stream()
+        saved.stream()
             .filter(each -> !omitted.contains(each.table()))
             .toList();
     List<String> said = defineAndFill(relations, tables, sequenceNames);
@@ -257,7 +265,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
   }
 
   /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
-  private static Manifest consistent(Manifest manifest, Path directory) throws IOException {
+  private static Manifest consistent(Manifest manifest, BackupFolder folder) throws IOException {
     List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
     changed.addAll(namesOf(manifest, "index"));
     Set<String> relations = new HashSet<>(namesOf(manifest, "table"));
@@ -265,7 +273,7 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
     manifest.tables().forEach(rows -> changed.add(rows.table()));
     if (!Set.copyOf(namesOf(manifest, "table")).containsAll(changed)
         || !relations.containsAll(namesOf(manifest, "comment"))) {
-      throw Manifest.damaged(directory.resolve(Manifest.FILE));
+      throw Manifest.damaged(folder.addressOf(Manifest.FILE));
     }
     return manifest;
   }
@@ -283,14 +291,12 @@ public record Restore(Connection connection, Path directory, Consumer<String> re
         namesOf(manifest, "table"), manifest.labels().stream().map(SavedLabel::label).toList());
   }
 
-  private static List<RowFiles> filesOf(Manifest manifest, Path directory) {
-    return manifest.tables().stream()
-        .collect(
-            Collectors.groupingBy(Manifest.Rows::table, LinkedHashMap::new, Collectors.toList()))
-        .values()
-        .stream()
-        .map(files -> new RowFiles(directory, files.getFirst().table(), files))
-        .toList();
+  private static List<RowFiles> filesOf(Manifest manifest, BackupChain chain) throws IOException {
+    List<RowFiles> tables = new ArrayList<>();
+    for (var table : Multimaps.asMap(Multimaps.index(manifest.tables(), Manifest.Rows::table)).entrySet()) {
+      tables.add(new RowFiles(table.getKey(), chain.filesOf(table.getValue())));
+    }
+    return tables;
   }
 
   /**

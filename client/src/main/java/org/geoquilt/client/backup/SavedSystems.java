@@ -14,7 +14,7 @@ import org.geoquilt.data.format.ListedName;
  * Adds a backup's reference systems to those of a cluster. Any table may need them, and GDAL makes
  * {@code spatial_ref_sys} unasked, so that list is merged where it cannot be restored as a table.
  */
-record SavedSystems(Connection connection, Path directory, Manifest backup) {
+record SavedSystems(Connection connection, BackupChain chain, Manifest backup) {
   static final String TABLE = "spatial_ref_sys";
 
   /** An earlier release let any table have the name. */
@@ -45,7 +45,7 @@ record SavedSystems(Connection connection, Path directory, Manifest backup) {
               + " (srid int, auth_name text, auth_srid int, srtext text, proj4text text)");
       List<Manifest.Rows> files =
           backup.tables().stream().filter(file -> file.table().equals(TABLE)).toList();
-      new RowFiles(directory, SCRATCH.text(), files).load(connection);
+      new RowFiles(SCRATCH.text(), chain.filesOf(files)).load(connection);
       List<String> different =
           TextResults.values(
               connection,

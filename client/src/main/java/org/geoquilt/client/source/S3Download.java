@@ -46,26 +46,13 @@ final class S3Download implements Closeable {
   private static final int CONCURRENT_DOWNLOADS = 8;
 
   private final S3Client client;
-  private final boolean anonymous;
+  private final S3Settings settings;
   private final TemporaryCopies copies;
 
   S3Download(Map<String, String> variables, TemporaryCopies copies) {
     this.copies = copies;
-    S3Settings settings = new S3Settings(variables);
-    AwsCredentialsProvider credentials = settings.credentials();
-    anonymous = credentials instanceof AnonymousCredentialsProvider;
-
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
-            .defaultsMode(DefaultsMode.STANDARD)
-            .credentialsProvider(credentials)
-            .region(Region.of(settings.region()));
-    String endpoint = settings.endpoint();
-    client =
-        endpoint == null
-            ? builder.crossRegionAccessEnabled(true).build()
-            : builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true).build();
+    settings = new S3Settings(variables);
+    client = settings.client().build();
   }
 
   /** Returns the object that the address names, or else the visible objects under it. */
@@ -99,9 +86,7 @@ final class S3Download implements Closeable {
           bucket,
           DataFiles.visible(address, objects.keySet(), notes).stream().map(objects::get).toList());
     } catch (SdkException e) {
-      String hint =
-          anonymous ? "; it was asked without keys: set AWS_ACCESS_KEY_ID or AWS_PROFILE" : "";
-      throw new IllegalArgumentException(address + ": " + e.getMessage() + hint, e);
+      throw new IllegalArgumentException(address + ": " + e.getMessage() + settings.hint(), e);
     }
   }
 

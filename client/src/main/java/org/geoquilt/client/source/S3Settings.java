@@ -2,6 +2,12 @@ package org.geoquilt.client.source;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -46,6 +52,27 @@ final class S3Settings {
                 .orElse(Path.of(home, ".aws", name)))
         .filter(Files::isRegularFile)
         .map(path -> ProfileFile.builder().content(path).type(type).build());
+  }
+
+  /** Returns a client that asks no instance metadata service for anything. */
+  S3ClientBuilder client() {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .defaultsMode(DefaultsMode.STANDARD)
+            .credentialsProvider(credentials())
+            .region(Region.of(region()));
+    String endpoint = endpoint();
+    return endpoint == null
+        ? builder.crossRegionAccessEnabled(true)
+        : builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
+  }
+
+  /** Returns what to add to the message of a failed request. */
+  String hint() {
+    return credentials() instanceof AnonymousCredentialsProvider
+        ? "; it was asked without keys: set AWS_ACCESS_KEY_ID or AWS_PROFILE"
+        : "";
   }
 
   AwsCredentialsProvider credentials() {

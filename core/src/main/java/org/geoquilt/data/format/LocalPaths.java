@@ -27,9 +27,9 @@ public final class LocalPaths {
   public static Path parse(String text) {
     checkArgument(
         !ADDRESS.matcher(text).find(),
-        "%s is an address, but a path on this machine is needed. Only `load` reads from s3://; for"
-            + " anything else, use a local path and copy the files yourself. If a local name looks"
-            + " like an address, write it as in ./s3:/folder",
+        "%s is an address, but a path on this machine is needed. Only `load`, `backup`, `restore` and"
+            + " `query -o` take addresses, which begin with s3://. If a local name looks like an"
+            + " address, write it as in ./s3:/folder",
         text);
     return Path.of(text);
   }

@@ -34,7 +34,10 @@ final class CopyGrammar {
   static Statement copy(Tokens tokens) {
     tokens.expect("copy");
     if (tokens.at("(")) {
-      return copyTo(tokens.bracketed(() -> DmlGrammar.query(tokens)), null, tokens);
+      Statement.Query query = tokens.bracketed(() -> DmlGrammar.query(tokens));
+      return tokens.accept("to", "stdout", "(", "format", "backup", ")")
+          ? new Statement.CopyTo(query, null, backupOptions())
+          : copyTo(query, null, tokens);
     }
     TableName table = TableName.parse(tokens);
     List<String> columns = tokens.optionalNames();

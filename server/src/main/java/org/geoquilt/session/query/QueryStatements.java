@@ -47,7 +47,7 @@ public final class QueryStatements {
       throw SqlException.unsupported("COPY TO in the format columns");
     }
     PlannedQuery query =
-        copy.options().format() == CopyOptions.Format.BACKUP
+        copy.options().format() == CopyOptions.Format.BACKUP && copy.wholeTable() != null
             ? storedRows(context.table(copy.wholeTable()), context.rights())
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());

@@ -2,6 +2,9 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
+import org.geoquilt.storage.layer.Timelines;
+import java.nio.charset.StandardCharsets;
+import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +32,30 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
             "system",
             "snapshots",
             "name text, version int8, created_at timestamptz, unchanged_tables _text, gaps _text",
-            this::snapshots));
+            this::snapshots),
+        new SystemView("system", "lineages", "id text, last_version int8", this::lineages));
+  }
+
+  /**
+   * Lists the runs of the catalog between starts of coordinators, each with the last version that it
+   * shares with the present one. A copy of a cluster, or one that was set back, gives the same
+   * versions to other commits. So a backup builds only on a version of a run that is listed.
+   */
+  private Stream<Object[]> lineages() {
+    Timelines timelines = catalog.history().timelines(latest.get().version());
+    List<Timelines.Start> starts = timelines.starts();
+    String origin = timelines.catalog() + "/" + timelines.forks().size() + "/";
+    List<Object[]> runs = new ArrayList<>();
+    Long last = null;
+    for (Timelines.Start start : starts.reversed()) {
+      runs.add(row(digest(origin + start.token()), last));
+      last = last == null ? start.version() : Math.min(last, start.version());
+    }
+    return starts.isEmpty() ? Stream.<Object[]>of(row(digest(origin), null)) : runs.stream();
+  }
+
+  private static String digest(String text) {
+    return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString();
   }
 
   private Stream<Object[]> history() {

@@ -1,0 +1,174 @@
+package org.geoquilt.client.source;
+
+import com.google.common.base.Suppliers;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.AbortableInputStream;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Reads and writes S3 objects as streams, without a copy on this machine. Each request carries one
+ * piece from memory, so one that is cut off is simply made again. Thread-safe.
+ */
+public final class S3Objects {
+  static final int PIECE_BYTES = 8 << 20;
+
+  /** With the library's pauses, that bridges an outage of several seconds. */
+  private static final int ATTEMPTS = 8;
+
+  private static final Duration LONGEST_ATTEMPT = Duration.ofMinutes(10);
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final Supplier<S3Settings> settings;
+  private final Supplier<S3Client> client;
+
+  /** The AWS variables among these are read only once a request is made. */
+  public S3Objects(Map<String, String> variables) {
+    settings = Suppliers.memoize(() -> new S3Settings(variables));
+    client = Suppliers.memoize(() -> newClient(settings.get()));
+  }
+
+  /** Uploads carry an MD5 instead of the library's checksums, which not every server knows. */
+  private static S3Client newClient(S3Settings settings) {
+    return settings
+        .client()
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .overrideConfiguration(
+            all ->
+                all.retryStrategy(retries -> retries.maxAttempts(ATTEMPTS))
+                    .apiCallAttemptTimeout(LONGEST_ATTEMPT))
+        .build();
+  }
+
+  <T> T ask(S3Address address, Function<S3Client, T> request) throws IOException {
+    try {
+      return request.apply(client.get());
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchFileException(address.toString());
+    } catch (SdkException e) {
+      throw new IOException(address + ": " + e.getMessage() + settings.get().hint(), e);
+    }
+  }
+
+  /** Whether any object lies under the address. */
+  public boolean hasObjectsIn(S3Address folder) throws IOException {
+    var page =
+        ask(
+            folder,
+            s3 ->
+                s3.listObjectsV2(
+                    request -> request.bucket(folder.bucket()).prefix(folder.prefix()).maxKeys(2)));
+    if (page.isTruncated() == null) {
+      throw new IOException(folder + ": the server's reply is no listing; check AWS_ENDPOINT_URL");
+    }
+    // Some programs mark a folder with an empty object.
+    return page.contents().stream().anyMatch(object -> !object.key().equals(folder.prefix()));
+  }
+
+  /** Fails with {@link NoSuchFileException} if there is no such object. */
+  public InputStream read(S3Address object) throws IOException {
+    return new Download(object);
+  }
+
+  public S3Upload write(S3Address object) {
+    return new S3Upload(this, object);
+  }
+
+  /** Sends all the files before any appears, so that a failure nearly always leaves none. */
+  public void writeAll(Map<Path, S3Address> files) throws IOException {
+    List<S3Upload> uploads = new ArrayList<>();
+    try {
+      for (Map.Entry<Path, S3Address> file : files.entrySet()) {
+        uploads.add(write(file.getValue()));
+        Files.copy(file.getKey(), uploads.getLast());
+        uploads.getLast().sendRest();
+      }
+      for (S3Upload upload : uploads) {
+        upload.publish();
+      }
+    } finally {
+      uploads.forEach(S3Upload::abortUnlessPublished);
+    }
+  }
+
+  /** No connection stays open while the reader is busy, so none can time out. */
+  private final class Download extends InputStream {
+    private final S3Address object;
+    private ByteArrayInputStream piece;
+    private long fetched;
+    private boolean isLast;
+
+    Download(S3Address object) throws IOException {
+      this.object = object;
+      fetchNext();
+    }
+
+    private void fetchNext() throws IOException {
+      byte[] bytes = ask(object, this::nextPiece);
+      piece = new ByteArrayInputStream(bytes);
+      fetched += bytes.length;
+      isLast = bytes.length != PIECE_BYTES;
+    }
+
+    private byte[] nextPiece(S3Client s3) {
+      String range = "bytes=%d-%d".formatted(fetched, fetched + PIECE_BYTES - 1);
+      try {
+        return s3.getObject(
+            request -> request.bucket(object.bucket()).key(object.key()).range(range),
+            Download::whole);
+      } catch (S3Exception e) {
+        if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+          throw e;
+        }
+        return new byte[0];
+      }
+    }
+
+    private static byte[] whole(GetObjectResponse response, AbortableInputStream body) {
+      try {
+        byte[] bytes = body.readAllBytes();
+        if (response.contentLength() != null && bytes.length != response.contentLength()) {
+          throw new IOException("the download was cut short");
+        }
+        return bytes;
+      } catch (IOException e) {
+        throw RetryableException.create(e.getMessage(), e);
+      }
+    }
+
+    private InputStream unread() throws IOException {
+      if (piece.available() == 0 && !isLast) {
+        fetchNext();
+      }
+      return piece;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return unread().read();
+    }
+
+    @Override
+    public int read(byte[] bytes, int from, int length) throws IOException {
+      return unread().read(bytes, from, length);
+    }
+  }
+}
