@@ -520,3 +520,6 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `HalfAliveGatewayTest` | Its outage lasts longer. | It is stricter. |
 | `PageTest.followsTheCluster` | It clicks the first statement that is no `CALL`, instead of the first row. | It is as strict. It awaits the same plan, which a `CALL` does not have, and it throws if there is no such statement. |
 | `SimulationTest`, `StalledRegionTest` and three planted patches | The simulated committers run the real `CommitSchedule`, and every load takes its turn there. Feeds have large loads too, and there is one more kind of run. | They are stricter. The seeds and the referee are the same, though a seed now draws other faults. |
+| `AddressesTest` | `backup`, `restore` and `query -o` now take `s3://`, so it gives those `gs://`. | It is as strict for every other address and command, and checks that `s3://` is no folder. |
+| `BackupTest` | Its unknown format is 6, since 5 now exists. | It is as strict. |
+| `LayersTest`, `TutorialTest` and `S3LoadTest` | They also check changed rows, run the tutorial's SQL, or share the start of MinIO. | They are stricter, or as strict. |

@@ -1,16 +1,13 @@
 package org.geoquilt.cli;
 
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
-import org.geoquilt.client.backup.BackupFolder;
-import java.util.Optional;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.backup.Backup;
+import org.geoquilt.client.backup.BackupFolder;
 import org.geoquilt.client.backup.Manifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +18,10 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description = "Write one snapshot of all tables, and the users, to a new directory.")
 final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "BACKUP", converter = Addresses.OfBackup.class, description = "A directory that is new or empty, or s3://BUCKET/PREFIX.")
+  @Parameters(
+      paramLabel = "BACKUP",
+      converter = Addresses.OfBackup.class,
+      description = "A directory that is new or empty, or s3://BUCKET/PREFIX.")
   BackupFolder backup;
 
   /**
@@ -59,7 +59,9 @@ final class BackupCommand implements Callable<Integer> {
     try (SnapshotReaders readers =
             new SnapshotReaders(number -> server.open(number, "geoquilt backup"), jobs);
         RowBar progress = new RowBar()) {
-      manifest = new Backup(readers, backup, progress).run(!noSnapshots, Optional.ofNullable(since), System.out::println);
+      manifest =
+          new Backup(readers, backup, progress)
+              .run(!noSnapshots, Optional.ofNullable(since), System.out::println);
     }
     manifest
         .namedSnapshots()

@@ -2,7 +2,6 @@ package org.geoquilt.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.geoquilt.client.source.OutputPlace;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
+import org.geoquilt.client.source.OutputPlace;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,8 +1,6 @@
 package org.geoquilt.cli;
 
-import org.geoquilt.client.backup.BackupFolder;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.geoquilt.client.backup.BackupFolder;
 import org.geoquilt.client.backup.LoadVerdicts;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
@@ -27,7 +26,10 @@ import picocli.CommandLine.Parameters;
       "Users that the cluster lacks are made too."
     })
 final class RestoreCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "BACKUP", converter = Addresses.OfBackup.class, description = "What `backup` wrote: a directory, or s3://BUCKET/PREFIX.")
+  @Parameters(
+      paramLabel = "BACKUP",
+      converter = Addresses.OfBackup.class,
+      description = "What `backup` wrote: a directory, or s3://BUCKET/PREFIX.")
   BackupFolder backup;
 
   /**
@@ -37,7 +39,8 @@ final class RestoreCommand implements Callable<Integer> {
    */
   @Option(
       names = "--check",
-      description = "Only read and verify the whole backup, and those that it depends on. It needs no cluster.")
+      description =
+          "Only read and verify the whole backup, and those that it depends on. It needs no cluster.")
   boolean check;
 
   @Option(

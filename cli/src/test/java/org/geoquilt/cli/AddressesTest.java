@@ -3,12 +3,12 @@ package org.geoquilt.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.geoquilt.client.backup.BackupFolder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.client.backup.BackupFolder;
 import org.geoquilt.client.source.SourceResolver;
 import org.geoquilt.node.command.CommandRunner;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,8 @@ class AddressesTest {
         "bench mix --save-samples $"
       })
   void testEveryPathOfACommandRefusesAnAddress(String line) {
-    String address = (line.matches("(backup|restore|query) .*") ? "gs" : "s3") + "://agency/nightly";
+    String address =
+        (line.matches("(backup|restore|query) .*") ? "gs" : "s3") + "://agency/nightly";
     String[] arguments = line.replace("$", address).split(" ", -1);
     assertThatThrownBy(() -> CommandRunner.commandLine(Main.COMMANDS).parseArgs(arguments))
         .isInstanceOf(ParameterException.class)

@@ -111,7 +111,10 @@ class BackupChainTest {
   void testAnyLinkOfALongChainGivesTheRowsOfItsDayInTheirOrder() throws Exception {
     Random random = new Random(Long.getLong("chain.seed", 1));
     createBirds(3000);
-    source.sql().run("CREATE SCHEMA \"Odd.one\"; CREATE TABLE \"Odd.one\".\"T 1\" (oid int, x float8, twice float8 GENERATED ALWAYS AS (2 * x) STORED)");
+    source
+        .sql()
+        .run(
+            "CREATE SCHEMA \"Odd.one\"; CREATE TABLE \"Odd.one\".\"T 1\" (oid int, x float8, twice float8 GENERATED ALWAYS AS (2 * x) STORED)");
     source.sql().run("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM birds");
     backUp(source, 0, null);
     int links = Integer.getInteger("chain.links", TestSize.briefOrFull(8, 16));
@@ -142,7 +145,9 @@ class BackupChainTest {
     createBirds(100);
     backUp(source, 0, null);
     source.sql().run(insert(200, 3) + "; UPDATE birds SET note = '' WHERE id = 1");
-    source.sql().run("ALTER TABLE birds RENAME note TO remark; ALTER TABLE birds RENAME remark TO note");
+    source
+        .sql()
+        .run("ALTER TABLE birds RENAME note TO remark; ALTER TABLE birds RENAME remark TO note");
     assertThat(writtenRows(backUp(source, 1, 0))).isEqualTo(5);
     assertThat(remarks).isEmpty();
 

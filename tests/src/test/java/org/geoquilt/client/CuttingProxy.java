@@ -17,7 +17,8 @@ final class CuttingProxy implements AutoCloseable {
   /** So many more transfers are cut. */
   final AtomicInteger cuts = new AtomicInteger();
 
-  private final ServerSocket listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener =
+      new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
 
   CuttingProxy(int target) throws IOException {
     Thread.startVirtualThread(() -> serve(target));

@@ -20,7 +20,8 @@ import software.amazon.awssdk.services.s3.S3Client;
 record Minio(Process server, int port, S3Client client) implements AutoCloseable {
   static final String KEY = "tester";
   static final String SECRET = UUID.randomUUID().toString();
-  private static final Path PROGRAM = Path.of(System.getProperty("minio", "target/peers/bin/minio"));
+  private static final Path PROGRAM =
+      Path.of(System.getProperty("minio", "target/peers/bin/minio"));
 
   /** Skips the test if MinIO is not installed. */
   static Minio start(Path directory) throws IOException, InterruptedException {
@@ -34,11 +35,16 @@ record Minio(Process server, int port, S3Client client) implements AutoCloseable
         .environment()
         .putAll(
             Map.of(
-                "MINIO_ROOT_USER", KEY,
-                "MINIO_ROOT_PASSWORD", SECRET,
-                "MINIO_UPDATE", "off",
-                "MINIO_BROWSER", "off",
-                "HOME", directory.toString()));
+                "MINIO_ROOT_USER",
+                KEY,
+                "MINIO_ROOT_PASSWORD",
+                SECRET,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off",
+                "HOME",
+                directory.toString()));
     Minio minio =
         new Minio(
             command.redirectErrorStream(true).redirectOutput(log.toFile()).start(),
@@ -62,10 +68,14 @@ record Minio(Process server, int port, S3Client client) implements AutoCloseable
   /** Returns the variables for a client that reaches it through this port. */
   static Map<String, String> variables(int port) {
     return Map.of(
-        "AWS_ENDPOINT_URL", endpointAt(port),
-        "AWS_ACCESS_KEY_ID", KEY,
-        "AWS_SECRET_ACCESS_KEY", SECRET,
-        "AWS_REGION", "us-east-1");
+        "AWS_ENDPOINT_URL",
+        endpointAt(port),
+        "AWS_ACCESS_KEY_ID",
+        KEY,
+        "AWS_SECRET_ACCESS_KEY",
+        SECRET,
+        "AWS_REGION",
+        "us-east-1");
   }
 
   private boolean isReady() {

@@ -52,7 +52,11 @@ class S3BackupTest {
   }
 
   private static List<String> keysIn(String prefix) {
-    return minio.client().listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix)).contents().stream()
+    return minio
+        .client()
+        .listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix))
+        .contents()
+        .stream()
         .map(S3Object::key)
         .toList();
   }
@@ -73,7 +77,8 @@ class S3BackupTest {
       sql.run(
           "CREATE TABLE calls AS SELECT i / 1000 AS id, string_agg(md5(i::text), '') AS sound FROM generate_series(1, 600000) i GROUP BY 1");
       proxy.cuts.set(Integer.MAX_VALUE);
-      assertThatThrownBy(() -> backUp(cluster, "cut", null)).hasMessageContaining("s3://agency/cut");
+      assertThatThrownBy(() -> backUp(cluster, "cut", null))
+          .hasMessageContaining("s3://agency/cut");
       proxy.cuts.set(0);
       assertThat(keysIn("cut/")).containsExactly("cut/begun");
       assertThatThrownBy(() -> backUp(cluster, "cut", null)).hasMessageContaining("not empty");
@@ -94,7 +99,9 @@ class S3BackupTest {
       assertThat(proxy.cuts).hasValue(0);
       assertThat(trip.contents().equals(contents)).isTrue();
 
-      minio.client().deleteObject(request -> request.bucket(BUCKET).key("nights/mon day/1.copy.zst"));
+      minio
+          .client()
+          .deleteObject(request -> request.bucket(BUCKET).key("nights/mon day/1.copy.zst"));
       assertThatThrownBy(() -> Restore.check(folder("nights/tuesday")))
           .hasMessageContaining("s3://agency/nights/mon day/1.copy.zst is damaged or missing");
     }

@@ -1,28 +1,23 @@
 package org.geoquilt.client.backup;
 
-import java.util.function.Consumer;
-import java.util.Optional;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.TextResults;
@@ -96,7 +91,9 @@ public final class Backup {
     List<Manifest.Rows> tables = saveAll(definitions, this::saveChanges);
     Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables) : Map.of();
     boolean inherits =
-        Stream.concat(tables.stream(), snapshots.values().stream().flatMap(each -> each.tables().stream()))
+        Stream.concat(
+                tables.stream(),
+                snapshots.values().stream().flatMap(each -> each.tables().stream()))
             .anyMatch(rows -> rows.kind() == Manifest.Rows.Kind.INHERITED);
     Manifest manifest =
         new Manifest(
@@ -110,7 +107,9 @@ public final class Backup {
             List.of(),
             snapshots,
             lineage,
-            inherits ? Optional.of(increments.orElseThrow().earlier().seenFrom(folder)) : Optional.empty());
+            inherits
+                ? Optional.of(increments.orElseThrow().earlier().seenFrom(folder))
+                : Optional.empty());
     manifest.writeTo(folder);
     return manifest;
   }
@@ -136,7 +135,8 @@ public final class Backup {
           table ->
               unchanged.contains(List.of(name, table))
                   ? present.stream().filter(file -> file.table().equals(table)).toList()
-                  : increments.flatMap(earlier -> earlier.ofSnapshot(name, version, table)).stream().toList();
+                  : increments.flatMap(earlier -> earlier.ofSnapshot(name, version, table)).stream()
+                      .toList();
       snapshots.put(
           name,
           new Manifest(

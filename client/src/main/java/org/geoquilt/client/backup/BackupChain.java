@@ -39,7 +39,9 @@ final class BackupChain {
           .namedSnapshots()
           .forEach(
               (name, named) ->
-                  named.tables().forEach(rows -> files.put(new TableVersion(name, rows.table()), rows)));
+                  named
+                      .tables()
+                      .forEach(rows -> files.put(new TableVersion(name, rows.table()), rows)));
       return new Link(folder, files.build());
     }
   }
@@ -63,7 +65,10 @@ final class BackupChain {
   private Manifest follow(Manifest.Earlier earlier) throws IOException {
     BackupFolder later = links.getLast().folder;
     IOException failure = null;
-    for (String address : List.of(resolve(later.fullAddress(), earlier.relative()), earlier.address()).stream().distinct().toList()) {
+    for (String address :
+        List.of(resolve(later.fullAddress(), earlier.relative()), earlier.address()).stream()
+            .distinct()
+            .toList()) {
       BackupFolder folder = later.other(address);
       try {
         Manifest.Stored found = Manifest.read(folder);
@@ -76,7 +81,8 @@ final class BackupChain {
         failure = failure == null ? e : failure;
       }
     }
-    throw new IOException(later + " depends on an earlier backup, but " + failure.getMessage(), failure);
+    throw new IOException(
+        later + " depends on an earlier backup, but " + failure.getMessage(), failure);
   }
 
   private static String resolve(String from, String relative) {
@@ -95,7 +101,9 @@ final class BackupChain {
   Manifest.Earlier seenFrom(BackupFolder later) throws IOException {
     String address = folder().fullAddress();
     return new Manifest.Earlier(
-        address, asPath(later.fullAddress()).relativize(asPath(address)).toString(), newest.sha256());
+        address,
+        asPath(later.fullAddress()).relativize(asPath(address)).toString(),
+        newest.sha256());
   }
 
   Manifest manifest() {

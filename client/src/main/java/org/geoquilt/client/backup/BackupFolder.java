@@ -53,7 +53,9 @@ public sealed interface BackupFolder {
 
   /** Returns the folder with this {@link #fullAddress}. */
   default BackupFolder other(String address) {
-    return S3Address.of(address).isPresent() ? at(address, s3()) : new Local(Path.of(address), s3());
+    return S3Address.of(address).isPresent()
+        ? at(address, s3())
+        : new Local(Path.of(address), s3());
   }
 
   /** Returns an address that means the same in any working directory, and has no symbolic link. */

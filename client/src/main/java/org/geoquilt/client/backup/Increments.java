@@ -43,7 +43,8 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
 
   /** Returns the name under which {@code system.lineages} lists the cluster's present history. */
   static String lineage(Connection connection) throws SQLException {
-    return TextResults.values(connection, "SELECT id FROM system.lineages WHERE last_version IS NULL")
+    return TextResults.values(
+            connection, "SELECT id FROM system.lineages WHERE last_version IS NULL")
         .getFirst();
   }
 
@@ -52,7 +53,8 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
       BackupChain earlier, Connection connection, long snapshot, Consumer<String> remarks)
       throws SQLException {
     long since = earlier.manifest().snapshot();
-    String sharing = "SELECT id FROM system.lineages WHERE last_version IS NULL OR last_version >= ";
+    String sharing =
+        "SELECT id FROM system.lineages WHERE last_version IS NULL OR last_version >= ";
     if (since <= snapshot
         && TextResults.values(connection, sharing + since).contains(earlier.manifest().lineage())) {
       return Optional.of(new Increments(earlier, connection, remarks));
@@ -89,7 +91,8 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
       if (!NO_ANSWER.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
-      return whole(table, e.getMessage().lines().findFirst().orElse("").replaceFirst("^\\w+: ", ""));
+      return whole(
+          table, e.getMessage().lines().findFirst().orElse("").replaceFirst("^\\w+: ", ""));
     } finally {
       if (!connection.isClosed()) {
         connection.rollback(before);

@@ -2,9 +2,6 @@ package org.geoquilt.client.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.NoSuchFileException;
-import java.io.InputStream;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,21 +9,21 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
@@ -50,7 +47,8 @@ import org.geoquilt.data.format.Quoting;
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
- * Format 3 has no dependencies, gaps or plain labels. Only a backup that depends on an earlier one has format 5.
+ * Format 3 has no dependencies, gaps or plain labels. Only a backup that depends on an earlier one
+ * has format 5.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -126,7 +124,8 @@ public record Manifest(
    * @param numbered whether a line has the row's id and all its columns. Otherwise it has those
    *     that are not generated
    */
-  public record Rows(String table, String file, long count, String sha256, boolean numbered, Kind kind) {
+  public record Rows(
+      String table, String file, long count, String sha256, boolean numbered, Kind kind) {
     /** What an entry says of its table's rows. */
     public enum Kind {
       STORED,
@@ -172,7 +171,18 @@ public record Manifest(
       List<List<String>> dependencies,
       List<String> gaps,
       Map<String, Manifest> namedSnapshots) {
-    this(snapshot, taken, definitions, tables, labels, audit, dependencies, gaps, namedSnapshots, "", Optional.empty());
+    this(
+        snapshot,
+        taken,
+        definitions,
+        tables,
+        labels,
+        audit,
+        dependencies,
+        gaps,
+        namedSnapshots,
+        "",
+        Optional.empty());
   }
 
   /** A manifest without an audit, dependencies, gaps and named snapshots. */
@@ -233,13 +243,14 @@ public record Manifest(
     }
     ArrayNode files = backup.putArray("tables");
     for (Rows each : tables) {
-      ObjectNode file = files
-          .addObject()
-          .put("table", each.table)
-          .put("file", each.file)
-          .put("count", each.count)
-          .put("sha256", each.sha256)
-          .put("numbered", each.numbered);
+      ObjectNode file =
+          files
+              .addObject()
+              .put("table", each.table)
+              .put("file", each.file)
+              .put("count", each.count)
+              .put("sha256", each.sha256)
+              .put("numbered", each.numbered);
       if (each.kind != Rows.Kind.STORED) {
         file.put("kind", each.kind.name());
       }
@@ -289,17 +300,19 @@ public record Manifest(
                     each.path("count").asLong(),
                     text(each, "sha256"),
                     each.path("numbered").asBoolean(),
- Rows.Kind.valueOf(each.path("kind").asText(Rows.Kind.STORED.name())))),
+                    Rows.Kind.valueOf(each.path("kind").asText(Rows.Kind.STORED.name())))),
         list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
         list(backup.path("audit"), row -> list(row, JsonNode::asText)),
         list(backup.path("dependencies"), row -> list(row, JsonNode::asText)),
         list(backup.path("gaps"), JsonNode::asText),
         Streams.stream(backup.path("snapshots"))
-            .collect(
-                Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))),
+            .collect(Collectors.toMap(each -> text(each, "name"), each -> of(each.path("backup")))),
         text(backup, "lineage"),
         Optional.ofNullable(backup.get("earlier"))
-            .map(link -> new Earlier(text(link, "address"), text(link, "relative"), text(link, "sha256"))));
+            .map(
+                link ->
+                    new Earlier(
+                        text(link, "address"), text(link, "relative"), text(link, "sha256"))));
   }
 
   private static String text(JsonNode object, String key) {

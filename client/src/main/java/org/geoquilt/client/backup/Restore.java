@@ -1,7 +1,7 @@
 package org.geoquilt.client.backup;
 
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,10 +138,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
 
     List<String> ofSystems =
         mergesSystems ? new SavedSystems(connection, chain, backup).restore() : List.of();
-    List<RowFiles> tables =
-        saved.stream()
-            .filter(each -> !omitted.contains(each.table()))
-            .toList();
+    List<RowFiles> tables = saved.stream().filter(each -> !omitted.contains(each.table())).toList();
     List<String> said = defineAndFill(relations, tables, sequenceNames);
     if (selection.snapshot().isPresent()) {
       UnusedSequences.movePastRows(connection, Lists.transform(tables, RowFiles::table));
@@ -293,7 +289,8 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
 
   private static List<RowFiles> filesOf(Manifest manifest, BackupChain chain) throws IOException {
     List<RowFiles> tables = new ArrayList<>();
-    for (var table : Multimaps.asMap(Multimaps.index(manifest.tables(), Manifest.Rows::table)).entrySet()) {
+    for (var table :
+        Multimaps.asMap(Multimaps.index(manifest.tables(), Manifest.Rows::table)).entrySet()) {
       tables.add(new RowFiles(table.getKey(), chain.filesOf(table.getValue())));
     }
     return tables;

@@ -2,29 +2,27 @@ package org.geoquilt.client.backup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.google.common.collect.Lists;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.geoquilt.data.format.ListedName;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
 /**
- * The files of one table in a chain of backups. Each is checked whenever it is read: it may have been hours
- * since the last time.
+ * The files of one table in a chain of backups. Each is checked whenever it is read: it may have
+ * been hours since the last time.
  */
 record RowFiles(String table, List<BackupChain.File> files) {
   private static final int BUFFER_BYTES = 1 << 16;

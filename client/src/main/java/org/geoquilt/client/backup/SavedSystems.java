@@ -1,7 +1,6 @@
 package org.geoquilt.client.backup;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;

@@ -31,7 +31,9 @@ public final class OutputPlace implements Closeable {
       copies = null;
     } else {
       checkArgument(
-          !text.endsWith("/") && !object.get().name().matches("\\.{0,2}"), "%s names no file", text);
+          !text.endsWith("/") && !object.get().name().matches("\\.{0,2}"),
+          "%s names no file",
+          text);
       copies =
           new TemporaryCopies(
               LocalPaths.parse(

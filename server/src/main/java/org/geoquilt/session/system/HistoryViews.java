@@ -2,9 +2,8 @@ package org.geoquilt.session.system;
 
 import static org.geoquilt.session.system.SystemView.row;
 
-import org.geoquilt.storage.layer.Timelines;
-import java.nio.charset.StandardCharsets;
 import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.storage.layer.Timelines;
 
 /** The tables {@code system.history} and {@code system.snapshots}, which say what can be read. */
 public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
@@ -37,8 +37,8 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
   }
 
   /**
-   * Lists the runs of the catalog between starts of coordinators, each with the last version that it
-   * shares with the present one. A copy of a cluster, or one that was set back, gives the same
+   * Lists the runs of the catalog between starts of coordinators, each with the last version that
+   * it shares with the present one. A copy of a cluster, or one that was set back, gives the same
    * versions to other commits. So a backup builds only on a version of a run that is listed.
    */
   private Stream<Object[]> lineages() {
