@@ -523,3 +523,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `AddressesTest` | `backup`, `restore` and `query -o` now take `s3://`, so it gives those `gs://`. | It is as strict for every other address and command, and checks that `s3://` is no folder. |
 | `BackupTest` | Its unknown format is 6, since 5 now exists. | It is as strict. |
 | `LayersTest`, `TutorialTest` and `S3LoadTest` | They also check changed rows, run the tutorial's SQL, or share the start of MinIO. | They are stricter, or as strict. |
+| `MonitorTest` | It finds each alarm's meaning and remedy in `alerts.yml`, where they moved from the manual. | Nobody else has checked it. It now seeks each code in that alarm's own condition. |

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.geoquilt.node.FreePorts;
@@ -51,20 +52,20 @@ class MonitorTest {
                   .results()
                   .map(MatchResult::group)
                   .toList());
-      String manual = Files.readString(Path.of("docs/operations.md"));
-      String row =
-          manual.lines().filter(line -> line.contains("StatementsFailing")).findAny().orElseThrow();
-      assertThat(
-              Pattern.compile("\\b[0-9X]{5}(?=:)").matcher(row).results().map(MatchResult::group))
+      List<String> rules = List.of(alarms.split("- alert: "));
+      assertThat(rules.subList(1, rules.size()))
           .isNotEmpty()
-          .allMatch(code -> alarms.contains(code) && metrics.contains("sqlstate=\"" + code));
-      assertThat(manual)
-          .contains(
-              Pattern.compile("(?<=alert: Geoquilt)\\w+")
-                  .matcher(alarms)
+          .allMatch(rule -> rule.contains("description: ") && rule.contains("action: "));
+      String failing =
+          rules.stream().filter(rule -> rule.contains("StatementsFailing")).findAny().orElseThrow();
+      String condition = failing.substring(0, failing.indexOf("annotations:"));
+      assertThat(
+              Pattern.compile("\\b[0-9X]{5}(?=:)")
+                  .matcher(failing)
                   .results()
-                  .map(MatchResult::group)
-                  .toList());
+                  .map(MatchResult::group))
+          .isNotEmpty()
+          .allMatch(code -> condition.contains(code) && metrics.contains("sqlstate=\"" + code));
 
       assertThat(get(worker, "/ready")).startsWith("HTTP/1.1 200");
       cluster.node("worker-1").finishWork(Duration.ZERO);
