@@ -524,3 +524,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `BackupTest` | Its unknown format is 6, since 5 now exists. | It is as strict. |
 | `LayersTest`, `TutorialTest` and `S3LoadTest` | They also check changed rows, run the tutorial's SQL, or share the start of MinIO. | They are stricter, or as strict. |
 | `MonitorTest` | It finds each alarm's meaning and remedy in `alerts.yml`, where they moved from the manual. | Nobody else has checked it. It now seeks each code in that alarm's own condition. |
+| `CsvBlocksTest`, now `ColumnFitterTest` | Its 20 odd values in one row are now drawn among many more, in random rows, for Parquet too. | It is stricter. It compares the same rows and types, and also the stored values and the bad rows, under other column types. |

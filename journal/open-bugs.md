@@ -15,7 +15,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `stored-cells-order-groups` | A stored column of cells or longitudes orders the groups of a query that hides it, as a sorted grouping does in PostgreSQL. | Ordering all groups by their first rows [broke lines through days](bugs/stored-cells-order-groups.md). |
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
-| `later-load-moves-feature-ids` | A later load puts features' own ids into `id`, although the first put them into `feature_id`. | Nothing. [Within one load it is mended](bugs/feature-id-is-null-where-a-property-equals-it.md). |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
 | `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, a vertex of a subdivided polygon with holes, and a tile's rings that cross after rounding differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. |
 | `long-geography-edges-are-inexact` | A distance to a long edge is off by metres, as in PostGIS. | True geodesics [differ from PostGIS in nine tests](bugs/long-geography-edges-are-inexact.md), so it stays. |

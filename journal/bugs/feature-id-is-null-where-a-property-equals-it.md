@@ -12,4 +12,4 @@
 
 **Cost.** A file whose features have an id is parsed once more, now also if every property equals it. One thread does so for all the files of a load. That was not measured.
 
-**Left.** A later load chooses anew. If none of its properties differs, its ids go into `id`, also in a table that has a `feature_id`.
+**Left.** A later load chose anew, [until its table recorded the choice](later-load-moves-feature-ids.md).

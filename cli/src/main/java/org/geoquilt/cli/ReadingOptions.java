@@ -9,6 +9,7 @@ import org.geoquilt.client.load.DateStyles;
 import org.geoquilt.client.read.DecimalMark;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.client.read.RowBox;
 import org.geoquilt.client.read.TextEncodings;
 import org.geoquilt.client.read.ValueOptions;
 import org.geoquilt.client.source.SourceResolver;
@@ -42,6 +43,13 @@ final class ReadingOptions {
       names = "--no-geometry",
       description = "Take no column of CSV or Parquet for the geometry.")
   boolean noGeometry;
+
+  @Option(
+      names = "--bbox",
+      paramLabel = "W,S,E,N",
+      description =
+          "Load only the rows whose geometry meets this box, in the files' own coordinates.")
+  String box;
 
   @Option(
       names = "--no-partition-keys",
@@ -133,7 +141,8 @@ final class ReadingOptions {
             charset(),
             encoding == null,
             addColumns,
-            values);
+            values,
+            box == null ? null : RowBox.parse(box));
     List<InputFile> files = new ArrayList<>();
     for (String argument : arguments) {
       sources.resolve(argument, layer).forEach(file -> files.add(new InputFile(file, hints)));

@@ -42,8 +42,13 @@ final class RowBar implements RowCounter, AutoCloseable {
 
   @Override
   public void row() {
+    add(1);
+  }
+
+  @Override
+  public void add(long count) {
     if (bar != null) {
-      bar.step();
+      bar.stepBy(count);
     }
   }
 

@@ -18,4 +18,11 @@ public interface RowCounter {
 
   /** Several threads may call this at once. */
   void row();
+
+  /** Counts so many at once. */
+  default void add(long count) {
+    for (long row = 0; row < count; row++) {
+      row();
+    }
+  }
 }

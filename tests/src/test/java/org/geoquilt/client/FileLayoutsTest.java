@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.client.read.ValueOptions;
@@ -248,7 +247,6 @@ class FileLayoutsTest extends FileCases {
   }
 
   @Test
-  @KnownBug(name = "later-load-moves-feature-ids", failsWith = "way/3")
   void testLaterLoadPutsFeatureIdsWhereTheFirstDid() throws Exception {
     String feature =
         "{\"type\": \"Feature\", \"id\": \"way/%d\", \"properties\": {%s}, \"geometry\": null}";
@@ -256,6 +254,16 @@ class FileLayoutsTest extends FileCases {
     workspace.run(workspace.request("t", file("later", feature.formatted(3, ""))));
 
     assertThat(select("feature_id, id")).containsExactly("way/1|A7", "way/3|");
+  }
+
+  @Test
+  void testColumnOfAPropertyNeverTakesFeatureIds() throws Exception {
+    String feature =
+        "{\"type\": \"Feature\", \"id\": \"way/%d\", \"properties\": {%s}, \"geometry\": null}";
+    loaded(null, feature.formatted(1, "\"feature_id\": \"A7\""), "id");
+    workspace.run(workspace.request("t", file("later", feature.formatted(3, ""))));
+
+    assertThat(select("id, feature_id")).containsExactly("way/1|A7", "way/3|");
   }
 
   @Test

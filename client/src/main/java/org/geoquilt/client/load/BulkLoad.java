@@ -218,6 +218,9 @@ public final class BulkLoad {
 
   private long createStaging(Connection connection) throws SQLException {
     staging.create(connection);
+    if (!source.createsTables() && alteration.isEmpty()) {
+      staging.requireColumnsOfTargets(connection);
+    }
     return staging.id(connection);
   }
 

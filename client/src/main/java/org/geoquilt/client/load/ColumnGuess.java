@@ -5,14 +5,17 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.geoquilt.client.read.CsvBlock;
+import org.geoquilt.client.read.FieldValues;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.PlainNumbers;
 import org.geoquilt.client.read.PlainText;
 import org.geoquilt.client.read.Spellings;
 import org.geoquilt.client.read.TypeInference;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.type.TypeModifiers;
 
 /** What some rows show of the type of one column. For one thread. */
 final class ColumnGuess {
@@ -36,6 +39,9 @@ final class ColumnGuess {
   private static final Pattern BARE_DIGITS = Pattern.compile("\\s*(\\d+|\\d{3}[,.]\\d{3})\\s*");
 
   private static final Pattern FRACTION = Pattern.compile("[.,](\\d+)\\s*$");
+
+  /** A double holds every integer up to this. */
+  private static final long EXACT_INTEGERS = 1L << 53;
 
   Type type = Type.UNKNOWN;
   boolean isNamed;
@@ -86,6 +92,7 @@ final class ColumnGuess {
     later.type = type;
     later.hasQuantity = hasQuantity;
     later.hasValue = hasValue;
+    later.isWide = isWide;
     later.scales = scales;
     later.isPadded = isPadded;
     return later;
@@ -105,24 +112,64 @@ final class ColumnGuess {
     later.doubts.forEach(doubts::putIfAbsent);
   }
 
-  /** Whether a {@link #note} of this value is sure to change nothing. */
-  boolean covers(PlainValues values, CsvBlock.Line line, int at) {
-    if (line.isNull(at) || type == Type.TEXT) {
-      return line.isNull(at) || hasValue;
+  /**
+   * Returns the first row from some row on whose value a {@link #note} might learn from, or else
+   * the number of rows.
+   */
+  int nextTelling(PlainValues plain, Column field, FieldValues values, int from, int size) {
+    int row = from;
+    if (values instanceof FieldValues.Repeated) {
+      return from == 0 ? 0 : size;
+    } else if (hasValue && (type == Type.TEXT || isSettledBy(field, values))) {
+      return size;
+    } else if (hasValue && values instanceof FieldValues.Scalars integers) {
+      long[] numbers = integers.values().values();
+      while (row < size && survivesDouble(numbers[row])) {
+        row++;
+      }
+    } else if (hasValue && values instanceof FieldValues.Slices texts) {
+      while (row < size
+          && (texts.isNull(row)
+              || covers(plain, texts.bytes(), texts.starts()[row], texts.ends()[row]))) {
+        row++;
+      }
     }
-    boolean mayBeQuantity =
-        TypeInference.isNumber(type)
-            && (type != Type.BIGINT || line.bytes()[line.start(at)] == '-');
-    return (hasQuantity || !mayBeQuantity)
-        && values.isPlain(type, line, at)
-        && (type != Type.DOUBLE || knowsScale(line, at));
+    while (row < size && values.isNull(row)) {
+      row++;
+    }
+    return row;
   }
 
-  private boolean knowsScale(CsvBlock.Line line, int at) {
-    int scale = PlainValues.decimals(line.bytes(), line.start(at), line.end(at));
+  /** Whether the type that a file declares is all that its values can show. */
+  private boolean isSettledBy(Column field, FieldValues values) {
+    Type declared = field.type();
+    return values instanceof FieldValues.Scalars
+        ? declared != Type.BIGINT || isWide
+        : declared.storage() == Type.Storage.OBJECT && declared != Type.UNKNOWN;
+  }
+
+  private static boolean survivesDouble(long integer) {
+    return integer >= -EXACT_INTEGERS && integer <= EXACT_INTEGERS;
+  }
+
+  /** Whether a note of this field of CSV is sure to change nothing. */
+  private boolean covers(PlainValues plain, byte[] text, int from, int to) {
+    if (type == Type.NUMERIC) {
+      return hasQuantity && plain.isNumeric(new TypeModifiers.None(), text, from, to);
+    }
+    long value = plain.scalar(type, text, from, to);
+    if (value == PlainValues.NOT_PLAIN || (type.isInteger() && type != Type.BIGINT)) {
+      return false;
+    }
+    return type == Type.BIGINT
+        ? (hasQuantity || value >= 0) && (isWide || survivesDouble(value))
+        : type != Type.DOUBLE || (hasQuantity && knowsScale(text, from, to));
+  }
+
+  private boolean knowsScale(byte[] text, int from, int to) {
+    int scale = PlainNumbers.decimals(text, from, to);
     return scale == 0
-        || ((scales >> scale & 1) != 0
-            && (isPadded || !isPadding(scale, line.bytes()[line.end(at) - 1])));
+        || ((scales >> scale & 1) != 0 && (isPadded || !isPadding(scale, text[to - 1])));
   }
 
   /** Many programs write every whole float with one zero. */

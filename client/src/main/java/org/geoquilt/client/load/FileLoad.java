@@ -7,11 +7,15 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.geoquilt.client.ClusterSystems;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.crs.AddedDefinitions;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.runtime.SpareCores;
 
 /**
  * One atomic load of some files into a table, which is created if there is none.
@@ -31,6 +35,9 @@ public record FileLoad(
     Path rejects,
     String label,
     AddedDefinitions systems) {
+  /** A new table's types are guessed from so many rows, and then checked against all. */
+  private static final int GUESSED_FROM_ROWS = 10_000;
+
   public FileLoad {
     requireLabel(label);
   }
@@ -77,7 +84,11 @@ public record FileLoad(
 
   /** If this throws, nothing was loaded, and the connection is good only for closing. */
   public Outcome run(Connection connection, RowCounter progress) throws IOException, SQLException {
-    String digest = InputDigest.of(this);
+    // The files are hashed while they are sent.
+    Future<String> hashing =
+        CompletableFuture.supplyAsync(
+            () -> InputDigest.of(this), Thread.ofPlatform().daemon()::start);
+    Supplier<String> digest = () -> SpareCores.await(hashing);
     if (isRepeat(connection, digest)) {
       return new Repeated();
     }
@@ -96,54 +107,80 @@ public record FileLoad(
   }
 
   /** Whether this command has committed the label. It throws if another load has. */
-  private boolean isRepeat(Connection connection, String digest) throws SQLException {
+  private boolean isRepeat(Connection connection, Supplier<String> digest) throws SQLException {
     Optional<CommittedLoad> earlier = CommittedLoad.find(connection, label);
     if (earlier.isPresent()) {
-      earlier.get().checkDigest(digest);
+      earlier.get().checkDigest(digest.get());
       earlier.get().checkUserAndTables(List.of(table));
     }
     return earlier.isPresent();
   }
 
-  private Outcome load(Connection connection, String digest, RowCounter progress)
+  private Outcome load(Connection connection, Supplier<String> digest, RowCounter progress)
       throws IOException, SQLException {
-    FileLoad informed = informedBy(connection);
-    List<InputFile> inputs = informed.files;
     TargetTable target = new TargetTable(connection, table);
     TargetColumns columns = target.describe();
-    long total = RowCounter.UNKNOWN_TOTAL;
-    boolean creates = columns.all().isEmpty();
-    List<Column> created = List.of();
-    List<String> alterations = List.of();
-    if (creates) {
-      SchemaInference inference = infer(inputs, progress);
-      total = inference.rows();
-      new Statements(connection).beginLoad(label, digest);
-      created = create(target, inference);
-    } else {
-      SchemaEvolution.Alteration alteration =
-          new SchemaEvolution(this, inputs, columns).plan(progress);
-      alterations = alteration.actions();
-      new Statements(connection).beginLoad(label, digest);
-      if (replace) {
-        target.truncate();
+    FileLoad informed = informedBy(connection, columns);
+    Loaded loaded =
+        columns.all().isEmpty()
+            ? informed.fillNew(target, progress)
+            : informed.fillExisting(target, columns, progress);
+    new Statements(connection).setDigest(digest.get());
+    return commit(connection, loaded);
+  }
+
+  /** The files are read once if their first rows show the right types, and otherwise twice. */
+  private Loaded fillNew(TargetTable target, RowCounter progress) throws IOException, SQLException {
+    Statements statements = new Statements(target.connection());
+    SchemaInference inference = SchemaInference.ofFirstRows(files, GUESSED_FROM_ROWS);
+    if (!inference.isComplete() && inference.columns(srid).isEmpty()) {
+      inference = infer(files, progress);
+    } else if (!inference.isComplete()) {
+      statements.beginLoad(label, "");
+      List<String> created = described(create(target, inference));
+      progress.begin("Loading", RowCounter.UNKNOWN_TOTAL);
+      try (BadRows bad = new BadRows(rejects)) {
+        RowSender sender = sender(target, target.describe(), bad, progress);
+        if (new GuessedLoad(inference, sender, srid).run(files)) {
+          return new Loaded(sender.end(), bad.publish(), created);
+        }
+        sender.cancel();
       }
-      alteration.applyTo(target);
+      target.connection().rollback();
     }
-    if (creates || !alterations.isEmpty()) {
-      columns = target.describe();
-    }
-    progress.begin("Loading", total);
+    statements.beginLoad(label, "");
+    List<String> created = described(create(target, inference));
+    progress.begin("Loading", inference.rows());
     try (BadRows bad = new BadRows(rejects)) {
-      long rows =
-          new RowSender(target, columns, bad, progress::row)
-              .send(informed, inputs, new ColumnNaming(columns));
-      Loaded loaded = new Loaded(rows, bad.publish(), described(created), alterations);
-      if (replace && !creates && rows == 0) {
+      long rows = sender(target, target.describe(), bad, progress).send(files);
+      return new Loaded(rows, bad.publish(), created);
+    }
+  }
+
+  private Loaded fillExisting(TargetTable target, TargetColumns before, RowCounter progress)
+      throws IOException, SQLException {
+    SchemaEvolution.Alteration alteration = new SchemaEvolution(this, files, before).plan(progress);
+    new Statements(target.connection()).beginLoad(label, "");
+    if (replace) {
+      target.truncate();
+    }
+    alteration.applyTo(target);
+    TargetColumns columns = alteration.isEmpty() ? before : target.describe();
+    progress.begin("Loading", RowCounter.UNKNOWN_TOTAL);
+    try (BadRows bad = new BadRows(rejects)) {
+      long rows = sender(target, columns, bad, progress).send(files);
+      Loaded loaded = new Loaded(rows, bad.publish(), List.of(), alteration.actions());
+      if (replace && rows == 0) {
         throw nothingLeft(loaded.rejected());
       }
-      return commit(connection, loaded);
+      return loaded;
     }
+  }
+
+  private RowSender sender(
+      TargetTable target, TargetColumns columns, BadRows bad, RowCounter progress)
+      throws SQLException {
+    return new RowSender(this, target, columns, new ColumnNaming(columns), bad, progress::add);
   }
 
   /**
@@ -160,7 +197,7 @@ public record FileLoad(
     CommittedLoad.find(connection, label)
         .ifPresent(earlier -> earlier.checkUserAndTables(List.of(table)));
     TargetTable staged = stagingTable(connection);
-    SchemaInference inference = infer(filesFor(connection), progress);
+    SchemaInference inference = infer(filesFor(connection, TargetColumns.NONE), progress);
     dropStagingUnlessItHas(connection, inference.columns(srid));
     if (staged.columns().isEmpty()) {
       connection.setAutoCommit(false);
@@ -217,8 +254,8 @@ public record FileLoad(
   /** The same rows as one machine's part of a {@link BulkLoad}, into a table that exists. */
   public FileRowSource source(Connection connection, int writers, int machines)
       throws SQLException {
-    FileLoad informed = informedBy(connection);
     TargetColumns columns = new TargetTable(connection, table).describe();
+    FileLoad informed = informedBy(connection, columns);
     boolean creates = columns.all().isEmpty() && machines == 1;
     // Rows that bring a change are published by a copy, so it is made only on request.
     SchemaEvolution.Alteration alteration =
@@ -236,10 +273,10 @@ public record FileLoad(
   }
 
   /** Returns this load with the role's order of dates and the cluster's reference systems. */
-  private FileLoad informedBy(Connection connection) throws SQLException {
+  private FileLoad informedBy(Connection connection, TargetColumns columns) throws SQLException {
     return new FileLoad(
         table,
-        filesFor(connection),
+        filesFor(connection, columns),
         srid,
         replace,
         makeValid,
@@ -259,8 +296,9 @@ public record FileLoad(
   }
 
   /** The files, whose dates are in the order of the role's DateStyle unless an option gives one. */
-  private List<InputFile> filesFor(Connection connection) throws SQLException {
-    return DateStyles.applyRole(InputFile.together(files), connection);
+  private List<InputFile> filesFor(Connection connection, TargetColumns columns)
+      throws SQLException {
+    return DateStyles.applyRole(InputFile.together(files, columns.fields().values()), connection);
   }
 
   private static List<String> described(List<Column> columns) {

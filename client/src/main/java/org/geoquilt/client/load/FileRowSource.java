@@ -109,7 +109,7 @@ public final class FileRowSource implements RowSource {
   private void copy(int writer, TargetTable target, LongConsumer sent)
       throws IOException, SQLException {
     try (BadRows bad = new BadRows(rejectsOf(writer))) {
-      new RowSender(target, columns, bad, () -> sent.accept(1)).send(load, files(writer), naming);
+      new RowSender(load, target, columns, naming, bad, sent).send(files(writer));
       bad.publish();
     }
   }

@@ -57,6 +57,7 @@ final class InputDigest {
             part("decimal-mark", values.decimalMark()),
             part("layer", file.hints().layer()),
             part("encoding", file.hints().encoding()),
+            part("bbox", file.hints().box()),
             part("round", values.round() ? true : null),
             part("no-geometry", file.hints().noGeometry() ? true : null),
             values.nulls().stream().flatMap(text -> part("null", text)),

@@ -4,16 +4,16 @@ import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.geoquilt.client.read.CsvBlock;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.ParsedRows;
+import org.geoquilt.client.read.RowBlock;
 import org.geoquilt.client.read.RowVisitor;
 
 /**
@@ -33,16 +33,13 @@ final class ParallelRowReader<R> implements RowVisitor {
     /** It is called when the results of all earlier rows have been accepted. */
     void heading(Heading heading);
 
-    /** Returns the work for some rows, which may run on any thread. */
-    Function<List<InputRow>, R> task();
-
-    /** Returns quicker work for a block of plain CSV, which gives nothing for any other block. */
-    Function<CsvBlock, Optional<R>> plainTask();
+    /** Returns the work for some batches, which one thread, any one, does in their order. */
+    Function<ParsedRows, R> task();
 
     void accept(R result);
   }
 
-  private record Pending<R>(CompletableFuture<R> result, long characters) {}
+  private record Pending<R>(CompletableFuture<List<R>> results, long characters) {}
 
   private final Stages<R> stages;
   private final Queue<Pending<R>> pending = new ArrayDeque<>();
@@ -76,7 +73,7 @@ final class ParallelRowReader<R> implements RowVisitor {
   @Override
   public void row(InputRow row) {
     if (!parallel) {
-      stages.accept(stages.task().apply(List.of(row)));
+      stages.accept(stages.task().apply(ParsedRows.byRow(List.of(row))));
       return;
     }
     batch.add(row);
@@ -92,14 +89,19 @@ final class ParallelRowReader<R> implements RowVisitor {
   }
 
   @Override
-  public void block(CsvBlock block) {
+  public void block(RowBlock block) {
     if (!batch.isEmpty()) {
-      startBatch();
+      // What the first rows show spares the first blocks much work.
+      finishAll();
     }
-    var plain = stages.plainTask();
-    var general = stages.task();
+    var task = stages.task();
     start(
-        () -> plain.apply(block).orElseGet(() -> general.apply(block.rows())), block.characters());
+        () -> {
+          List<R> results = new ArrayList<>();
+          block.parse(rows -> results.add(task.apply(rows)));
+          return results;
+        },
+        block.bytes());
   }
 
   private void startBatch() {
@@ -108,13 +110,15 @@ final class ParallelRowReader<R> implements RowVisitor {
     batch = new ArrayList<>(rows.size());
     batchCharacters = 0;
     var task = stages.task();
-    start(() -> task.apply(rows), characters);
+    start(() -> List.of(task.apply(ParsedRows.byRow(rows))), characters);
   }
 
-  private void start(Supplier<R> work, long characters) {
+  private void start(Supplier<List<R>> work, long characters) {
     pending.add(new Pending<>(CompletableFuture.supplyAsync(work), characters));
     pendingCharacters += characters;
-    while (pending.size() > MOST_PENDING_BATCHES || pendingCharacters > MOST_PENDING_CHARACTERS) {
+    while (pending.size() > MOST_PENDING_BATCHES
+        || pendingCharacters > MOST_PENDING_CHARACTERS
+        || (!pending.isEmpty() && pending.element().results.isDone())) {
       finishOldest();
     }
   }
@@ -132,7 +136,7 @@ final class ParallelRowReader<R> implements RowVisitor {
     Pending<R> oldest = pending.remove();
     pendingCharacters -= oldest.characters;
     try {
-      stages.accept(oldest.result.join());
+      oldest.results.join().forEach(stages::accept);
     } catch (RuntimeException failure) {
       pending.clear();
       if (failure instanceof CompletionException) {

@@ -49,6 +49,7 @@ final class RowFitter {
   private final ShapeFitter shapes;
   private final InputOptions hints;
   private final boolean round;
+  private final boolean makeValid;
 
   private Heading heading;
 
@@ -80,6 +81,7 @@ final class RowFitter {
     spellings = file.spellings();
     hints = file.hints();
     round = file.hints().values().round();
+    makeValid = load.makeValid();
     shapes = new ShapeFitter(load.srid(), load.makeValid(), round, load.systems());
   }
 
@@ -132,20 +134,41 @@ final class RowFitter {
   /**
    * Where one of the filled columns gets its values.
    *
+   * @param position that of the column in its table
    * @param value the position in a row, or -1 if the column is NULL or takes the geometry
    */
-  record Source(Column column, int value, boolean isGeometry) {}
+  record Source(Column column, int position, int value, boolean isGeometry) {}
 
-  /**
-   * Returns one for each filled column. It throws if a field has no column, and so must be blank.
-   */
+  /** Returns one for each filled column. */
   List<Source> sources() {
-    if (Arrays.stream(targets, 0, heading.fields().size()).anyMatch(at -> at < 0)) {
-      throw new IllegalArgumentException("a field has no name in the header");
-    }
     return filled.stream()
-        .map(at -> new Source(columns.get(at), sources[at], Ints.contains(shaped, at)))
+        .map(at -> new Source(columns.get(at), at, sources[at], Ints.contains(shaped, at)))
         .toList();
+  }
+
+  /** Returns the positions of the values that have no column, and so must be blank. */
+  IntStream unnamedFields() {
+    return IntStream.range(0, heading.fields().size()).filter(field -> targets[field] < 0);
+  }
+
+  /** Whether what becomes of a line or a polygon does not depend on how its edges run. */
+  boolean leavesEdgesAlone(Source source) {
+    Type declared =
+        source.isGeometry() ? heading.declaredShape() : heading.field(source.value()).type();
+    return !makeValid && source.column().type() == Type.GEOMETRY && declared != Type.GEOGRAPHY;
+  }
+
+  /** Returns the system of a shape beside the geometry that names none; 0 if it is given none. */
+  int systemOfFurther(Source source, InputRow row) {
+    Column field = heading.field(source.value());
+    if (field.type().isSpatial()) {
+      return Integer.parseInt(field.modifiers().getLast());
+    }
+    boolean takesAny =
+        source.column().type() == Type.GEOMETRY
+            && !(modifiers.get(source.position()) instanceof TypeModifiers.Shape demanded
+                && demanded.srid() != 0);
+    return takesAny ? 0 : row.system().applyAsInt(field.name());
   }
 
   Heading latestHeading() {
@@ -192,7 +215,8 @@ final class RowFitter {
     return new IllegalArgumentException("it has a geometry, and the table has no column for one");
   }
 
-  private String text(int at, InputRow row, Geometry geometry) {
+  /** Returns the value for the column at this position of the table, or throws SqlException. */
+  String text(int at, InputRow row, Geometry geometry) {
     Column column = columns.get(at);
     try {
       if (Ints.contains(shaped, at)) {

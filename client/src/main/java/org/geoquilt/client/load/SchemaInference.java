@@ -1,20 +1,22 @@
 package org.geoquilt.client.load;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.geoquilt.client.RowCounter;
-import org.geoquilt.client.read.CsvBlock;
+import org.geoquilt.client.read.FieldValues;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
+import org.geoquilt.client.read.ParsedRows;
+import org.geoquilt.client.read.PlainShapeReader;
 import org.geoquilt.client.read.TypeInference;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Dimensions;
@@ -37,9 +39,10 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   record Findings(int rows, List<ColumnGuess> ofFields, Set<ShapeKind> shapes) {}
 
   private final RowCounter progress;
+  private final TargetColumns existing;
   private final boolean createsTable;
-  private final ColumnNaming ofAll;
   private final Map<String, ColumnGuess> guesses = new LinkedHashMap<>();
+  private final Map<String, String> lastingNames = new LinkedHashMap<>();
   private final Set<Dimensions> dimensions = EnumSet.noneOf(Dimensions.class);
   private final Set<String> unusedTextColumns = new HashSet<>();
 
@@ -52,7 +55,10 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   private boolean planarEdges;
 
   private long rows;
+  private long mostRows = Long.MAX_VALUE;
+  private boolean complete;
 
+  private ColumnNaming ofAll;
   private InputFile file;
   private ColumnNaming.OfFile naming;
   private Heading heading;
@@ -60,23 +66,55 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
 
   /** The values of a field are not looked at if one of the existing columns takes it. */
   SchemaInference(List<InputFile> files, TargetColumns existing, RowCounter progress) {
+    this(existing, progress);
+    readAll(files, _ -> this);
+  }
+
+  private SchemaInference(TargetColumns existing, RowCounter progress) {
+    this.existing = existing;
+    this.progress = progress;
     createsTable = existing.all().isEmpty();
     for (Column column : existing.all()) {
       guesses.computeIfAbsent(column.name(), _ -> new ColumnGuess()).type = Type.TEXT;
     }
-    this.progress = progress;
+  }
+
+  /** Reads only about so many rows for a new table. Unless those are all, it is not complete. */
+  static SchemaInference ofFirstRows(List<InputFile> files, long rows) {
+    SchemaInference inference = new SchemaInference(TargetColumns.NONE, RowCounter.SILENT);
+    inference.mostRows = rows;
+    try {
+      inference.readAll(files, _ -> inference);
+    } catch (CancellationException _) {
+      inference.mostRows = Long.MAX_VALUE;
+    }
+    return inference;
+  }
+
+  boolean isComplete() {
+    return complete;
+  }
+
+  /**
+   * Reads the files from their start. To see a row again changes nothing.
+   *
+   * @param stages gives for each file this object, or one that passes all its calls on to it
+   */
+  void readAll(List<InputFile> files, Function<InputFile, ParallelRowReader.Stages<?>> stages) {
+    rows = 0;
     files.forEach(each -> unusedTextColumns.addAll(each.hints().values().textColumns()));
     ofAll = new ColumnNaming(existing);
     for (InputFile next : files) {
       file = next;
       naming = ofAll.nextFile();
-      ParallelRowReader.read(file, this);
+      ParallelRowReader.read(file, stages.apply(file));
     }
     if (!unusedTextColumns.isEmpty()) {
       throw new IllegalArgumentException(
           "--text names " + unusedTextColumns + ", but the columns are " + guesses.keySet());
     }
     guesses.forEach(SchemaInference::requireCertain);
+    complete = true;
   }
 
   private static void requireCertain(String column, ColumnGuess guess) {
@@ -96,7 +134,9 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
 
   /** Returns what {@link ColumnNaming#newFields} does, for all the files. */
   Map<String, String> newFields() {
-    return ofAll.newFields();
+    Map<String, String> fields = new LinkedHashMap<>(ofAll.newFields());
+    fields.putAll(lastingNames);
+    return fields;
   }
 
   /** Returns a column for each field but those of the geometry. */
@@ -152,6 +192,9 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
     ofFields = new ArrayList<>();
     for (String name : names) {
       Column field = heading.field(ofFields.size());
+      if (!guesses.containsKey(name)) {
+        file.lastingNameOf(field.name()).ifPresent(lasting -> lastingNames.put(name, lasting));
+      }
       ColumnGuess guess = guesses.computeIfAbsent(name, _ -> new ColumnGuess());
       boolean isText = textColumns.contains(name) || textColumns.contains(field.name());
       unusedTextColumns.remove(name);
@@ -163,73 +206,80 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
   }
 
   @Override
-  public Function<List<InputRow>, Findings> task() {
+  public Function<ParsedRows, Findings> task() {
     List<ColumnGuess> later = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
-    return batch -> {
-      Findings findings = new Findings(batch.size(), later, new HashSet<>());
-      batch.forEach(row -> examine(row, findings));
-      return findings;
-    };
+    // A task may still run when a cancelled reading has begun anew.
+    InputFile from = file;
+    Heading under = heading;
+    return batch -> examine(batch, from, under, later);
   }
 
-  /** A block shows no more than its first row, if all its values fit the types that are known. */
-  @Override
-  public Function<CsvBlock, Optional<Findings>> plainTask() {
-    List<ColumnGuess> known = ofFields.stream().map(ColumnGuess::forLaterRows).toList();
-    var general = task();
-    return block ->
-        block
-            .firstRowIfPlain()
-            .flatMap(first -> confirm(block, first, general.apply(List.of(first)), known));
+  /** A row whose shape is bad shows nothing. The second reading reports it. */
+  private static Findings examine(
+      ParsedRows batch, InputFile file, Heading heading, List<ColumnGuess> guesses) {
+    Set<ShapeKind> shapes = new HashSet<>();
+    ParsedRows sound = withSoundShapes(batch, file, heading, shapes);
+    PlainValues plain = PlainValues.of(heading.csv(), file.hints());
+    int size = sound.size();
+    for (int at = 0; at < guesses.size(); at++) {
+      ColumnGuess guess = guesses.get(at);
+      FieldValues values = sound.hasColumns() ? sound.fields().get(at) : new FieldValues.ByRow();
+      for (int row = 0;
+          (row = guess.nextTelling(plain, heading.field(at), values, row, size)) < size;
+          row++) {
+        guess.note(file, heading, at, sound.rows().get(row));
+      }
+    }
+    return new Findings(batch.size(), guesses, shapes);
   }
 
-  private Optional<Findings> confirm(
-      CsvBlock block, InputRow first, Findings ofFirst, List<ColumnGuess> known) {
-    Optional<PlainPointReader> points =
-        ofFirst.shapes.isEmpty()
-            ? Optional.empty()
-            : PlainPointReader.ofGeometry(heading, file.hints(), first);
-    PlainValues values = PlainValues.of(heading.csv(), file.hints());
-    int[] lines = {0};
-    Predicate<CsvBlock.Line> showsNothingNew =
-        line -> {
-          lines[0]++;
-          for (int at = 0; at < known.size(); at++) {
-            if (!known.get(at).covers(values, line, at)) {
-              return false;
-            }
-          }
-          return points.isEmpty() || points.get().isNull(line) || points.get().read(line);
-        };
-    return points.isPresent() == heading.located() && block.allLinesMatch(showsNothingNew)
-        ? Optional.of(new Findings(lines[0], ofFirst.ofFields, ofFirst.shapes))
-        : Optional.empty();
+  /** Returns the rows whose shapes can be read, and adds the kinds of those to a set. */
+  private static ParsedRows withSoundShapes(
+      ParsedRows batch, InputFile file, Heading heading, Set<ShapeKind> kinds) {
+    if (batch.hasColumns() && !heading.located()) {
+      return batch;
+    }
+    PlainShapeReader plain =
+        batch.hasColumns() ? PlainShapeReader.ofGeometry(batch, heading, file.hints()) : null;
+    int[] sound = new int[batch.size()];
+    int count = 0;
+    Set<Long> known = new HashSet<>();
+    long last = 0;
+    for (int row = 0; row < sound.length; row++) {
+      sound[count] = row;
+      boolean isPlain = plain != null && plain.read(row);
+      if (isPlain && (plain.header() == last || known.contains(plain.header()))) {
+        last = plain.header();
+        count++;
+      } else if (noteShape(batch.rows().get(row), kinds)) {
+        known.add(isPlain ? plain.header() : 0);
+        count++;
+      }
+    }
+    return count == sound.length ? batch : batch.take(Arrays.copyOf(sound, count));
   }
 
-  private void examine(InputRow row, Findings findings) {
-    Geometry shape;
+  private static boolean noteShape(InputRow row, Set<ShapeKind> kinds) {
     try {
-      shape = row.shape().get();
+      Geometry shape = row.shape().get();
+      if (shape != null) {
+        kinds.add(
+            new ShapeKind(
+                Dimensions.of(shape), shape instanceof Point, shape.getDimension() > Dimension.P));
+      }
+      return true;
     } catch (SqlException _) {
-      // The second reading reports it.
-      return;
-    }
-    if (shape != null) {
-      findings.shapes.add(
-          new ShapeKind(
-              Dimensions.of(shape), shape instanceof Point, shape.getDimension() > Dimension.P));
-    }
-    for (int at = 0; at < findings.ofFields.size(); at++) {
-      findings.ofFields.get(at).note(file, heading, at, row);
+      return false;
     }
   }
 
   @Override
   public void accept(Findings findings) {
-    rows += findings.rows;
-    for (int row = 0; row < findings.rows; row++) {
-      progress.row();
+    if (rows >= mostRows) {
+      throw new CancellationException();
     }
+    rows += findings.rows;
+    progress.add(findings.rows);
     for (int at = 0; at < ofFields.size(); at++) {
       ofFields.get(at).add(findings.ofFields.get(at));
     }

@@ -43,6 +43,11 @@ record Statements(Connection connection) {
     execute(labelling(label, digest));
   }
 
+  /** Gives the open transaction the digest that is to be stored with its label. */
+  void setDigest(String digest) throws SQLException {
+    execute("SET LOCAL geoquilt.load_digest = " + Quoting.literal(digest));
+  }
+
   /**
    * Runs a statement as a load of its own. It is sent with its label, as one implicit transaction.
    */

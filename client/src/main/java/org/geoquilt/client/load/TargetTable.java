@@ -21,7 +21,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.postgresql.PGConnection;
-import org.postgresql.copy.PGCopyOutputStream;
+import org.postgresql.copy.CopyIn;
 
 /** The table that is loaded, by its {@link ListedName}. The search path plays no part. */
 record TargetTable(Connection connection, String name) {
@@ -42,7 +42,6 @@ record TargetTable(Connection connection, String name) {
       WHERE table_schema = %s AND table_name = %s AND grantee <> grantor""";
   private static final Pattern MODIFIERS = Pattern.compile("\\((.*)\\)");
   private static final String FIELD_COMMENT = "Loaded from the field: ";
-  private static final int BUFFER_BYTES = 1 << 16;
 
   String sql() {
     return ListedName.parse(name).sql();
@@ -177,15 +176,15 @@ record TargetTable(Connection connection, String name) {
     new Statements(connection).execute("TRUNCATE " + sql());
   }
 
-  /** Takes CSV, in which NULL is an empty field without quotes. */
-  PGCopyOutputStream copy(List<Column> columns) throws SQLException {
+  /** Takes blocks of columns. */
+  CopyIn copy(List<Column> columns) throws SQLException {
     String names =
         columns.stream()
             .map(column -> Quoting.name(column.name()))
             .collect(Collectors.joining(", "));
-    return new PGCopyOutputStream(
-        connection.unwrap(PGConnection.class),
-        "COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(sql(), names),
-        BUFFER_BYTES);
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY %s (%s) FROM STDIN (FORMAT columns)".formatted(sql(), names));
   }
 }

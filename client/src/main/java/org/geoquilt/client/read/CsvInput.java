@@ -1,27 +1,32 @@
 package org.geoquilt.client.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.io.CharSource;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
-import java.io.BufferedReader;
+import java.io.BufferedInputStream;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.nio.CharBuffer;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +45,7 @@ final class CsvInput {
   private static final int SNIFFED_CHARACTERS = 1 << 16;
   private static final int MAX_ROW_CHARACTERS = 1 << 28;
   private static final Pattern LINE_NUMBER = Pattern.compile("(?<=line )\\d{1,18}");
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** Stands for a quoted empty field. No decoded text has half of a surrogate pair. */
   private static final String EMPTY_TEXT = String.valueOf(Character.MIN_LOW_SURROGATE);
@@ -62,27 +67,25 @@ final class CsvInput {
 
   static void read(InputStream in, Charset encoding, InputFile file, RowVisitor visitor)
       throws IOException {
-    LastCharacter source = new LastCharacter(decoded(in, encoding));
-    BufferedReader text = withoutByteOrderMark(source);
+    InputStream text = withoutByteOrderMark(inUtf8(in, encoding));
     CsvDialect declared = file.source().description().map(CsvDialect::of).orElse(null);
     CsvLayout layout = CsvLayout.of(start(text), declared, file.hints());
-    new CsvInput(layout, file).readPieces(new CsvSplitter(text, layout), source, visitor);
+    new CsvInput(layout, file).readPieces(new CsvSplitter(text, layout), visitor);
   }
 
-  /** The first piece and the last are parsed on this thread. A small file is all one piece. */
-  private void readPieces(CsvSplitter pieces, LastCharacter source, RowVisitor visitor)
-      throws IOException {
-    Optional<String> piece = pieces.next(1 + ShapeColumns.SAMPLED_ROWS);
-    piece.ifPresent(
-        first -> parse(Reader.of(first), 0, () -> true, visitor::heading, visitor::row));
+  /** The header and the first rows are parsed on this thread, and so is what cannot be cut. */
+  private void readPieces(CsvSplitter pieces, RowVisitor visitor) throws IOException {
+    int opening = 1 + ShapeColumns.SAMPLED_ROWS;
+    Optional<CsvSplitter.Piece> piece = pieces.next(opening, opening);
+    piece
+        .map(first -> Reader.of(decode(first.text(), 0, first.text().length)))
+        .ifPresent(first -> parse(first, 0, () -> true, visitor::heading, visitor::row));
     while (piece.isPresent()) {
-      long linesBefore = pieces.lines();
-      piece = pieces.next(1);
-      piece
-          .map(text -> new CsvBlock(text, layout, shape, lines -> rowsOf(lines, linesBefore)))
-          .ifPresent(visitor::block);
+      piece = pieces.next(1, Integer.MAX_VALUE);
+      piece.ifPresent(next -> visitor.block(new CsvBlock(next, layout, shape, this::rowsOf)));
     }
-    parse(pieces.rest(), pieces.lines(), source::endsLine, visitor::heading, visitor::row);
+    LastCharacter rest = new LastCharacter(decoded(pieces.rest(), UTF_8));
+    parse(rest, pieces.lines(), rest::endsLine, visitor::heading, visitor::row);
   }
 
   /** Any thread may call this, for a piece after the first. */
@@ -201,35 +204,58 @@ final class CsvInput {
     }
   }
 
-  private static Reader decoded(InputStream in, Charset encoding) {
-    // No value may hold a NUL, so bytes that are no text make a bad row, which has a line number.
-    CharsetDecoder decoder =
-        encoding
-            .newDecoder()
-            .onMalformedInput(CodingErrorAction.REPLACE)
-            .onUnmappableCharacter(CodingErrorAction.REPLACE)
-            .replaceWith("\0");
-    return new InputStreamReader(in, decoder);
+  /** No value may hold a NUL, so bytes that are no text make a bad row, which has a line number. */
+  private static CharsetDecoder decoderOf(Charset encoding) {
+    return encoding
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+        .replaceWith("\0");
   }
 
-  private static BufferedReader withoutByteOrderMark(Reader in) throws IOException {
-    BufferedReader text = new BufferedReader(in);
-    text.mark(1);
-    if (text.read() != BYTE_ORDER_MARK) {
+  private static Reader decoded(InputStream in, Charset encoding) {
+    return new InputStreamReader(in, decoderOf(encoding));
+  }
+
+  /** Decodes UTF-8 as the whole file would be. */
+  static String decode(byte[] bytes, int from, int to) {
+    String text = new String(bytes, from, to - from, UTF_8);
+    try {
+      return text.indexOf('\uFFFD') < 0
+          ? text
+          : decoderOf(UTF_8).decode(ByteBuffer.wrap(bytes, from, to - from)).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalStateException("it replaces what is malformed", e);
+    }
+  }
+
+  private static InputStream inUtf8(InputStream in, Charset encoding) throws IOException {
+    CharSource text =
+        new CharSource() {
+          @Override
+          public Reader openStream() {
+            return decoded(in, encoding);
+          }
+        };
+    return encoding.equals(UTF_8) ? in : text.asByteSource(UTF_8).openStream();
+  }
+
+  private static InputStream withoutByteOrderMark(InputStream in) throws IOException {
+    InputStream text = new BufferedInputStream(in);
+    text.mark(BYTE_ORDER_MARK.length);
+    if (!Arrays.equals(text.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
       text.reset();
     }
     return text;
   }
 
-  /** Takes nothing from the text. */
-  private static String start(BufferedReader text) throws IOException {
-    CharBuffer start = CharBuffer.allocate(SNIFFED_CHARACTERS);
-    text.mark(SNIFFED_CHARACTERS);
-    while (start.hasRemaining() && text.read(start) >= 0) {
-      // A read may stop short.
-    }
+  /** Takes nothing from the text. A character of Java's has at most three bytes. */
+  private static String start(InputStream text) throws IOException {
+    text.mark(3 * SNIFFED_CHARACTERS + 1);
+    byte[] bytes = text.readNBytes(3 * SNIFFED_CHARACTERS + 1);
     text.reset();
-    return start.flip().toString();
+    String start = decode(bytes, 0, bytes.length);
+    return start.substring(0, Math.min(start.length(), SNIFFED_CHARACTERS));
   }
 
   private static CsvReader<CsvRecord> open(Reader text, CsvLayout layout) {

@@ -47,6 +47,11 @@ public record CsvLayout(
 
   private static final Pattern QUOTED_COMMA = Pattern.compile("\"-?[\\d.]++,\\d++\"");
 
+  /** Whether its separator and its quote, if it has one, are each one byte in UTF-8. */
+  boolean isAscii() {
+    return separator <= Byte.MAX_VALUE && (quote <= Byte.MAX_VALUE || Character.isSurrogate(quote));
+  }
+
   /** A line that could be the header, and the rows that would follow it. */
   private record Candidate(int line, String text, CsvDialect dialect, List<List<String>> records) {
     List<String> names() {

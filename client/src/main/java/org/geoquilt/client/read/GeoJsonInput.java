@@ -43,7 +43,8 @@ final class GeoJsonInput {
   private long features;
 
   /** What the features that were read so far have shown. */
-  private final FeatureMembers seen = new FeatureMembers(new HashSet<>(), new HashSet<>());
+  private final FeatureMembers seen =
+      new FeatureMembers(new HashSet<>(), new HashSet<>(), Set.of());
 
   private final Supplier<FeatureMembers> ofLoad;
 
@@ -174,7 +175,7 @@ final class GeoJsonInput {
   private Map<String, JsonNode> valuesOf(JsonNode feature) {
     Map<String, JsonNode> values = new LinkedHashMap<>();
     Map<String, JsonNode> displaced = new LinkedHashMap<>();
-    for (String member : List.of("id", "time")) {
+    for (String member : FeatureMembers.ALL) {
       if (member.equals("id") ? feature.has(member) : feature.path(member).isObject()) {
         JsonNode own = feature.get(member);
         JsonNode property = feature.path("properties").get(member);
@@ -182,7 +183,10 @@ final class GeoJsonInput {
           seen.contradicted().add(member);
         }
         // With --round, a property takes the place of the feature's own id.
-        boolean mayBeDropped = member.equals("id") && hints.values().round();
+        boolean mayBeDropped =
+            member.equals("id")
+                && hints.values().round()
+                && !ofLoad.get().settled().contains(member);
         String field = mayBeDropped ? member : ofLoad.get().fieldOf(member);
         values.put(member, NullNode.getInstance());
         (field.equals(member) ? values : displaced).put(field, own);

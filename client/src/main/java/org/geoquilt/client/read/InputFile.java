@@ -14,10 +14,12 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,8 +94,12 @@ public final class InputFile {
     return new InputFile(this, values, members);
   }
 
-  /** Returns the files of one load, which then agree on the column of a feature's own id. */
-  public static List<InputFile> together(List<InputFile> files) {
+  /**
+   * Returns the files of one load, which then agree on the column of a feature's own id.
+   *
+   * @param recorded the fields that the columns of their table were made for
+   */
+  public static List<InputFile> together(List<InputFile> files, Collection<String> recorded) {
     Set<InputFile> features =
         files.stream().filter(InputFile::isGeoJson).collect(Collectors.toSet());
     Supplier<FeatureMembers> ofAll =
@@ -101,12 +107,23 @@ public final class InputFile {
             () ->
                 features.stream()
                     .map(file -> file.ownMembers.get())
-                    .reduce(FeatureMembers.NONE, FeatureMembers::union));
+                    .reduce(FeatureMembers.NONE, FeatureMembers::union)
+                    .forTableOf(recorded));
     return files.stream()
         .map(
             file ->
                 features.contains(file) ? new InputFile(file, file.hints.values(), ofAll) : file)
         .toList();
+  }
+
+  /**
+   * Returns the name under which a table must record a field for later loads, if the field takes a
+   * feature's own id or time.
+   */
+  public Optional<String> lastingNameOf(String field) {
+    return field.startsWith(FeatureMembers.PREFIX) && isGeoJson()
+        ? Optional.ofNullable(members.get().lastingNames().get(field))
+        : Optional.empty();
   }
 
   /** Whether the names of the file's coordinates rule out a system that is declared beside it. */
@@ -216,7 +233,7 @@ public final class InputFile {
 
   /** Every failure of the file itself is an IllegalArgumentException that starts with its name. */
   public void read(RowVisitor visitor) {
-    blame(() -> visit(visitor));
+    blame(() -> visit(hints.box() == null ? visitor : hints.box().filtering(visitor, hints)));
   }
 
   /** Runs a check, and puts the file's name before the reason why it fails. */
@@ -327,6 +344,11 @@ public final class InputFile {
 
             @Override
             public void row(InputRow row) {
+              throw new CancellationException();
+            }
+
+            @Override
+            public void block(RowBlock block) {
               throw new CancellationException();
             }
           });

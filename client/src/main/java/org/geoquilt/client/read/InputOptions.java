@@ -21,6 +21,7 @@ import org.geoquilt.data.type.Geometries;
  * @param encoding that of CSV and of Shapefiles
  * @param isEncodingADefault whether a file that declares its own encoding keeps that
  * @param addColumns whether fields that the table lacks become columns, whatever the files lack
+ * @param box outside which rows are left out; null keeps them all
  */
 public record InputOptions(
     Integer srid,
@@ -33,7 +34,8 @@ public record InputOptions(
     Charset encoding,
     boolean isEncodingADefault,
     boolean addColumns,
-    ValueOptions values) {
+    ValueOptions values,
+    RowBox box) {
 
   public InputOptions {
     if ((longitude == null) != (latitude == null) || (wkt != null && longitude != null)) {
@@ -42,6 +44,34 @@ public record InputOptions(
     if (noGeometry && (wkt != null || longitude != null)) {
       throw new IllegalArgumentException("--no-geometry contradicts --wkt and --longitude");
     }
+  }
+
+  /** These options keep all the rows. */
+  public InputOptions(
+      Integer srid,
+      String wkt,
+      String longitude,
+      String latitude,
+      boolean noGeometry,
+      boolean noPartitionKeys,
+      String layer,
+      Charset encoding,
+      boolean isEncodingADefault,
+      boolean addColumns,
+      ValueOptions values) {
+    this(
+        srid,
+        wkt,
+        longitude,
+        latitude,
+        noGeometry,
+        noPartitionKeys,
+        layer,
+        encoding,
+        isEncodingADefault,
+        addColumns,
+        values,
+        null);
   }
 
   public InputOptions(Integer srid, String wkt, String longitude, String latitude) {
@@ -71,7 +101,24 @@ public record InputOptions(
         encoding,
         isEncodingADefault,
         addColumns,
-        others);
+        others,
+        box);
+  }
+
+  public InputOptions within(RowBox other) {
+    return new InputOptions(
+        srid,
+        wkt,
+        longitude,
+        latitude,
+        noGeometry,
+        noPartitionKeys,
+        layer,
+        encoding,
+        isEncodingADefault,
+        addColumns,
+        values,
+        other);
   }
 
   /** Returns these options for a file that declares a system, which the user's own overrules. */
@@ -89,7 +136,8 @@ public record InputOptions(
             encoding,
             isEncodingADefault,
             addColumns,
-            values);
+            values,
+            box);
   }
 
   boolean overrulesEncodings() {

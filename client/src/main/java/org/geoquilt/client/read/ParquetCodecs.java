@@ -18,32 +18,40 @@ import org.xerial.snappy.Snappy;
 /** Unpacks Parquet's pages without Hadoop, and takes no room on the word of a page's header. */
 final class ParquetCodecs implements CompressionCodecFactory {
   private static final long MAX_LZ4_RATIO = 255;
+  private static final long MAX_SNAPPY_RATIO = 22;
+
+  /** Returns the so many bytes of a page. */
+  static byte[] unpack(CompressionCodecName codec, byte[] packed, int size) throws IOException {
+    byte[] bytes = size == 0 ? new byte[0] : new Decompressor(codec).unpacked(packed, size);
+    if (bytes.length < size) {
+      throw new IOException("a page is shorter than it claims");
+    }
+    return bytes.length == size ? bytes : Arrays.copyOf(bytes, size);
+  }
 
   private record Decompressor(CompressionCodecName codec) implements BytesInputDecompressor {
     @Override
     public BytesInput decompress(BytesInput page, int size) throws IOException {
-      if (size == 0) {
-        return BytesInput.empty();
-      }
-      try (InputStream unpacked = open(page.toInputStream(), size)) {
-        byte[] bytes = unpacked.readNBytes(size);
-        if (bytes.length < size) {
-          throw new IOException("a page is shorter than it claims");
-        }
-        return BytesInput.from(bytes);
-      }
+      return BytesInput.from(unpack(codec, page.toInputStream().readAllBytes(), size));
     }
 
-    private InputStream open(InputStream packed, int size) throws IOException {
+    private byte[] unpacked(byte[] packed, int size) throws IOException {
+      InputStream stream = new ByteArrayInputStream(packed);
       return switch (codec) {
         case UNCOMPRESSED -> packed;
-        case GZIP -> new GZIPInputStream(packed);
-        case ZSTD -> new ZstdInputStream(packed);
-        case SNAPPY -> new ByteArrayInputStream(fromSnappy(packed.readAllBytes()));
-        case BROTLI -> new BrotliInputStream(packed);
-        case LZ4_RAW, LZ4 -> new ByteArrayInputStream(fromLz4(packed.readAllBytes(), size));
+        case GZIP -> first(size, new GZIPInputStream(stream));
+        case ZSTD -> first(size, new ZstdInputStream(stream));
+        case SNAPPY -> fromSnappy(packed);
+        case BROTLI -> first(size, new BrotliInputStream(stream));
+        case LZ4_RAW, LZ4 -> fromLz4(packed, size);
         case LZO -> throw new IOException("it is compressed with LZO; use Snappy or Zstandard");
       };
+    }
+
+    private static byte[] first(int count, InputStream unpacked) throws IOException {
+      try (unpacked) {
+        return unpacked.readNBytes(count);
+      }
     }
 
     /** The older of the two codecs has Hadoop's frames, or with some writers one bare block. */
@@ -77,7 +85,8 @@ final class ParquetCodecs implements CompressionCodecFactory {
     }
 
     private static byte[] fromSnappy(byte[] packed) throws IOException {
-      if (!Snappy.isValidCompressedBuffer(packed)) {
+      int size = Snappy.uncompressedLength(packed);
+      if (size < 0 || size > MAX_SNAPPY_RATIO * packed.length) {
         throw new IOException("a page is not valid Snappy");
       }
       return Snappy.uncompress(packed);

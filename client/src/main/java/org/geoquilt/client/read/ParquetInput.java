@@ -2,17 +2,18 @@ package org.geoquilt.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.parquet.example.data.Group;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeographyLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.GeometryLogicalTypeAnnotation;
 import org.geoquilt.crs.ProjJson;
@@ -20,6 +21,7 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.geometry.Geodesy;
 
 /**
@@ -29,6 +31,12 @@ import org.geoquilt.geometry.Geodesy;
 final class ParquetInput {
   private static final String LON_LAT = "OGC:CRS84";
   private static final String BY_KEY = "projjson:";
+
+  /** A block is a row group if that is no larger, since then no other thread needs its pages. */
+  private static final long BLOCK_BYTES = Math.min(1 << 23, Runtime.getRuntime().maxMemory() / 256);
+
+  /** Smaller row groups are joined into one block. */
+  private static final long LEAST_BLOCK_BYTES = 1 << 18;
 
   private final ParquetRecords file;
   private final InputFile input;
@@ -47,8 +55,6 @@ final class ParquetInput {
 
   /** For each field, the kind of its shapes if they are encoded natively, and otherwise null. */
   private final List<GeometryType> nativeKinds;
-
-  private long rowsRead;
 
   private ParquetInput(ParquetRecords file, InputFile input) throws IOException {
     this.file = file;
@@ -102,12 +108,63 @@ final class ParquetInput {
         primary < 0
             ? ShapeColumns.byName(names, input, null)
             : ShapeColumns.declared(names, primary, srid(primary), input);
-    Deque<List<String>> first = new ArrayDeque<>();
-    while (!shape.found() && first.size() < ShapeColumns.SAMPLED_ROWS && file.hasNext()) {
-      first.add(file.next(this::values));
-    }
-    shape = shape.orByContent(List.copyOf(first));
+    shape = shape.found() ? shape : shape.orByContent(firstRows());
     visitor.heading(shape.heading(columns, null));
+    readBlocks(shape, columns, visitor);
+  }
+
+  private List<List<String>> firstRows() throws IOException {
+    List<List<String>> first = new ArrayList<>();
+    ParquetBatches batches = new ParquetBatches(file, fields, _ -> true);
+    while (first.size() < ShapeColumns.SAMPLED_ROWS && !hints.noGeometry()) {
+      ParquetBatches.Rows rows = batches.next();
+      if (rows == null) {
+        break;
+      }
+      for (int row = 0; row < rows.size() && first.size() < ShapeColumns.SAMPLED_ROWS; row++) {
+        first.add(values(rows, row));
+      }
+    }
+    return first;
+  }
+
+  private void readBlocks(ShapeColumns shape, List<Column> columns, RowVisitor visitor)
+      throws IOException {
+    Function<ParquetBatches.Rows, ParsedRows> parser = parser(shape, columns);
+    List<String> geometry = shape.positions().stream().map(names::get).toList();
+    ParquetBatches batches =
+        new ParquetBatches(
+            file,
+            fields,
+            hints.box() == null
+                ? _ -> true
+                : new RowGroupBounds(hints.box(), geometry, description(geometry.getFirst()))
+                    ::mayHaveRows);
+    List<ParquetBatches.Rows> block = new ArrayList<>();
+    long bytes = 0;
+    for (ParquetBatches.Rows rows = batches.next(); rows != null; rows = batches.next()) {
+      block.add(rows);
+      bytes += rows.bytes();
+      if (bytes >= (batches.isAtEndOfGroup() ? LEAST_BLOCK_BYTES : BLOCK_BYTES)) {
+        visitor.block(new Block(block, bytes, parser));
+        block = new ArrayList<>();
+        bytes = 0;
+      }
+    }
+    visitor.block(new Block(block, bytes, parser));
+  }
+
+  private record Block(
+      List<ParquetBatches.Rows> rows, long bytes, Function<ParquetBatches.Rows, ParsedRows> parser)
+      implements RowBlock {
+    @Override
+    public void parse(Consumer<ParsedRows> batches) {
+      rows.forEach(each -> batches.accept(parser.apply(each)));
+    }
+  }
+
+  private Function<ParquetBatches.Rows, ParsedRows> parser(
+      ShapeColumns shape, List<Column> columns) {
     int[] oriented =
         IntStream.range(0, fields.size())
             .filter(at -> columns.get(at).type() == Type.GEOGRAPHY)
@@ -123,13 +180,36 @@ final class ParquetInput {
             .filter(at -> isSpatial(at) && !columns.get(at).type().isSpatial())
             .mapToObj(names::get)
             .collect(Collectors.toSet());
-    for (long count = 1; !first.isEmpty() || file.hasNext(); count++) {
-      List<String> values = first.isEmpty() ? file.next(this::values) : first.remove();
-      InputRow row =
-          shape.row("row " + count, values, values::toString).withUnknownSystemOf(unplaced);
-      visitor.row(
-          oriented.length == 0 ? row : row.checkedBy(() -> requireSmallerSides(values, oriented)));
+    return rows -> {
+      IntFunction<InputRow> rowAt =
+          at -> {
+            List<String> values = values(rows, at);
+            InputRow row =
+                shape
+                    .row("row " + (rows.first() + at + 1), values, values::toString)
+                    .withUnknownSystemOf(unplaced);
+            return oriented.length == 0
+                ? row
+                : row.checkedBy(() -> requireSmallerSides(values, oriented));
+          };
+      ParsedRows parsed = shape.parsed(rows.size(), rowAt, columnsOf(rows));
+      return oriented.length == 0 ? parsed : new ParsedRows(parsed.rows(), parsed.fields(), false);
+    };
+  }
+
+  private List<FieldValues> columnsOf(ParquetBatches.Rows rows) {
+    List<FieldValues> columns = new ArrayList<>();
+    for (int at = 0; at < fields.size(); at++) {
+      boolean isAsStored =
+          !arrow.durations().containsKey(names.get(at)) && nativeKinds.get(at) == null;
+      columns.add(isAsStored ? rows.values(at) : new FieldValues.ByRow());
     }
+    if (names.size() > fields.size()) {
+      long[] index = new long[rows.size()];
+      Arrays.setAll(index, row -> rangeIndex(rows.first() + row));
+      columns.add(new FieldValues.Scalars(Type.BIGINT, new LongVector(index), 0));
+    }
+    return columns;
   }
 
   /** A geography is the smaller side of its ring, whereas an oriented file means the left side. */
@@ -144,25 +224,26 @@ final class ParquetInput {
     }
   }
 
-  private List<String> values(Group record) {
-    List<String> values = new ArrayList<>(names.size());
-    for (String name : names.subList(0, fields.size())) {
-      Object value = ParquetValues.value(record, record.getType().getFieldIndex(name));
-      if (arrow.durations().containsKey(name)) {
-        value = arrow.durations().get(name).withUnits(value);
-      }
-      GeometryType kind = nativeKinds.get(values.size());
-      values.add(
-          kind == null || value == null
-              ? ParquetValues.text(value)
-              : TextFormat.print(Type.GEOMETRY, GeoArrowShapes.decode(kind, value)));
-    }
-    if (names.size() > fields.size()) {
-      values.add(
-          Long.toString(
-              rangeIndex.path("start").asLong() + rowsRead++ * rangeIndex.path("step").asLong()));
-    }
-    return values;
+  private List<String> values(ParquetBatches.Rows rows, int row) {
+    return ParsedRows.lazyList(
+        names.size(),
+        at ->
+            at == fields.size()
+                ? Long.toString(rangeIndex(rows.first() + row))
+                : ParquetRecords.unchecked(() -> text(rows.value(row, at, names.get(at)), at)));
+  }
+
+  private String text(Object stored, int field) {
+    ArrowDurations durations = arrow.durations().get(names.get(field));
+    Object value = durations == null ? stored : durations.withUnits(stored);
+    GeometryType kind = nativeKinds.get(field);
+    return kind == null || value == null
+        ? ParquetValues.text(value)
+        : TextFormat.print(Type.GEOMETRY, GeoArrowShapes.decode(kind, value));
+  }
+
+  private long rangeIndex(long row) {
+    return rangeIndex.path("start").asLong() + row * rangeIndex.path("step").asLong();
   }
 
   private String primaryName() {

@@ -3,11 +3,14 @@ package org.geoquilt.client.read;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.DataPage;
@@ -22,6 +25,7 @@ import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
@@ -29,13 +33,12 @@ import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
-/** The records of a Parquet file, one after another. Any damage is an IOException. */
+/** An open Parquet file: its footer, its chunks and its records. Any damage is an IOException. */
 final class ParquetRecords implements Closeable {
   private final LocalInputFile input;
   private final ParquetFileReader file;
   private final MessageType schema;
-  private RecordReader<Group> group;
-  private long leftInGroup;
+  private final FileChannel bytes;
 
   ParquetRecords(Path path) throws IOException {
     input = new LocalInputFile(path);
@@ -46,6 +49,7 @@ final class ParquetRecords implements Closeable {
             .build();
     file = guarded(() -> ParquetFileReader.open(input, options));
     schema = file.getFileMetaData().getSchema();
+    bytes = FileChannel.open(path);
   }
 
   Optional<String> metadata(String key) {
@@ -60,28 +64,41 @@ final class ParquetRecords implements Closeable {
     return file.getRecordCount();
   }
 
-  boolean hasNext() throws IOException {
-    return leftInGroup > 0 || guarded(this::openNextGroup);
+  List<BlockMetaData> groups() {
+    return file.getRowGroups();
   }
 
-  <T> T next(Function<Group, T> conversion) throws IOException {
-    leftInGroup--;
-    return guarded(() -> conversion.apply(group.read()));
+  String writer() {
+    return file.getFileMetaData().getCreatedBy();
   }
 
-  private boolean openNextGroup() throws IOException {
-    if (group == null) {
-      requirePiecesToFit();
+  /** Returns the pages of a field that is not nested. */
+  ParquetChunk chunk(BlockMetaData group, String field) throws IOException {
+    ColumnPath path = ColumnPath.get(field);
+    for (ColumnChunkMetaData chunk : group.getColumns()) {
+      if (chunk.getPath().equals(path) && chunk.getValueCount() == group.getRowCount()) {
+        return new ParquetChunk(bytes, schema.getColumnDescription(path.toArray()), chunk);
+      }
     }
-    PageReadStore pages = file.readNextRowGroup();
-    if (pages != null) {
-      group =
-          new ColumnIOFactory(file.getFileMetaData().getCreatedBy())
-              .getColumnIO(schema)
-              .getRecordReader(new FilledPages(pages), new GroupRecordConverter(schema));
-      leftInGroup = pages.getRowCount();
-    }
-    return pages != null;
+    throw new IOException("a group lacks values of " + field);
+  }
+
+  /** Returns the records of a row group, with these fields alone. */
+  RecordReader<Group> records(int group, List<Type> fields) throws IOException {
+    requirePiecesToFit(chunksOf(groups().get(group), fields));
+    MessageType wanted = new MessageType(schema.getName(), fields);
+    file.setRequestedSchema(wanted);
+    return new ColumnIOFactory(writer())
+        .getColumnIO(wanted)
+        .getRecordReader(
+            new FilledPages(file.readRowGroup(group)), new GroupRecordConverter(wanted));
+  }
+
+  static List<ColumnChunkMetaData> chunksOf(BlockMetaData group, List<Type> fields) {
+    Set<String> names = fields.stream().map(Type::getName).collect(Collectors.toSet());
+    return group.getColumns().stream()
+        .filter(chunk -> names.contains(chunk.getPath().toArray()[0]))
+        .toList();
   }
 
   /** Leaves out pages without values, which the format allows and the library's reader does not. */
@@ -118,14 +135,12 @@ final class ParquetRecords implements Closeable {
   }
 
   /** The library makes room for a chunk or a page before it reads any of it. */
-  private void requirePiecesToFit() throws IOException {
+  private void requirePiecesToFit(List<ColumnChunkMetaData> chunks) throws IOException {
     long left = input.getLength();
     try (SeekableInputStream in = input.newStream()) {
-      for (BlockMetaData rows : file.getRowGroups()) {
-        for (ColumnChunkMetaData chunk : rows.getColumns()) {
-          left -= requireWithin(chunk.getTotalSize(), left);
-          requirePagesToFit(chunk, in);
-        }
+      for (ColumnChunkMetaData chunk : chunks) {
+        left -= requireWithin(chunk.getTotalSize(), left);
+        requirePagesToFit(chunk, in);
       }
     }
   }
@@ -146,7 +161,7 @@ final class ParquetRecords implements Closeable {
     }
   }
 
-  private static long requireWithin(long size, long room) throws IOException {
+  static long requireWithin(long size, long room) throws IOException {
     if (size < 0 || size > room) {
       throw new IOException("a piece claims to be larger than the file");
     }
@@ -157,7 +172,7 @@ final class ParquetRecords implements Closeable {
    * The library believes the counts and the nesting that a file claims, and fails in any way when
    * they are wrong. This process only reads the file, so even a refused allocation harms nothing.
    */
-  private static <T> T guarded(Callable<T> read) throws IOException {
+  static <T> T guarded(Callable<T> read) throws IOException {
     try {
       return read.call();
     } catch (Exception | OutOfMemoryError | StackOverflowError e) {
@@ -165,8 +180,19 @@ final class ParquetRecords implements Closeable {
     }
   }
 
+  /** Does the same where no checked exception can be thrown. */
+  static <T> T unchecked(Callable<T> read) {
+    try {
+      return guarded(read);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    file.close();
+    try (bytes) {
+      file.close();
+    }
   }
 }

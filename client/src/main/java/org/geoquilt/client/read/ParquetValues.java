@@ -45,6 +45,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type.Repetition;
 import org.geoquilt.data.format.TextFormat;
@@ -146,16 +147,32 @@ final class ParquetValues {
     if (!type.isPrimitive()) {
       return nested(record.getGroup(field, at));
     }
-    LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
-    return switch (type.asPrimitiveType().getPrimitiveTypeName()) {
+    PrimitiveType flat = type.asPrimitiveType();
+    return switch (flat.getPrimitiveTypeName()) {
       case BOOLEAN -> record.getBoolean(field, at);
       case FLOAT -> record.getFloat(field, at);
       case DOUBLE -> record.getDouble(field, at);
-      case INT32 -> ofNumber(meaning, record.getInteger(field, at));
-      case INT64 -> ofNumber(meaning, record.getLong(field, at));
-      case INT96 -> ofJulianTime(littleEndian(record.getInt96(field, at)));
-      case BINARY, FIXED_LEN_BYTE_ARRAY -> ofBytes(meaning, record.getBinary(field, at));
+      case INT32 -> ofBits(flat, record.getInteger(field, at));
+      case INT64 -> ofBits(flat, record.getLong(field, at));
+      case INT96 -> ofBinary(flat, record.getInt96(field, at));
+      case BINARY, FIXED_LEN_BYTE_ARRAY -> ofBinary(flat, record.getBinary(field, at));
     };
+  }
+
+  /** Returns the value of one of a {@link ParquetPage}'s numbers. */
+  static Object ofBits(PrimitiveType field, long bits) {
+    return switch (field.getPrimitiveTypeName()) {
+      case BOOLEAN -> bits != 0;
+      case FLOAT -> (float) Double.longBitsToDouble(bits);
+      case DOUBLE -> Double.longBitsToDouble(bits);
+      default -> ofNumber(field.getLogicalTypeAnnotation(), bits);
+    };
+  }
+
+  static Object ofBinary(PrimitiveType field, Binary bytes) {
+    return field.getPrimitiveTypeName() == PrimitiveTypeName.INT96
+        ? ofJulianTime(littleEndian(bytes))
+        : ofBytes(field.getLogicalTypeAnnotation(), bytes);
   }
 
   private static Object nested(Group group) {

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,15 +98,50 @@ final class Partitions {
 
     @Override
     public void row(InputRow row) {
-      List<String> values = new ArrayList<>(row.values());
-      // A row that could not be split has no values, and fails by its shape.
-      if (values.size() >= ownFields) {
-        repeated.forEach((at, name) -> values.set(at, agreed(name, values.get(at), row)));
-        values.addAll(ownFields, added);
+      visitor.row(withKeys(row));
+    }
+
+    /** A file with blocks has only one heading. */
+    @Override
+    public void block(RowBlock block) {
+      visitor.block(RowBlock.changing(block, this::withKeys));
+    }
+
+    private ParsedRows withKeys(ParsedRows rows) {
+      List<FieldValues> fields = new ArrayList<>(rows.fields());
+      if (rows.hasColumns()) {
+        repeated.keySet().forEach(at -> fields.set(at, new FieldValues.ByRow()));
+        fields.addAll(ownFields, Collections.nCopies(added.size(), new FieldValues.Repeated()));
       }
-      visitor.row(
-          new InputRow(
-              row.place(), values, row.shape(), row.original(), row.doubtful(), row.system()));
+      return ParsedRows.of(
+          rows.size(), row -> withKeys(rows.rows().get(row)), fields, rows.hasOneSystem());
+    }
+
+    private InputRow withKeys(InputRow row) {
+      List<String> own = row.values();
+      // A row that could not be split has no values, and fails by its shape.
+      if (own.size() < ownFields) {
+        return row;
+      }
+      repeated.forEach((at, name) -> agreed(name, own.get(at), row));
+      List<String> keyed = new ArrayList<>(added);
+      Map<Integer, String> named = Map.copyOf(repeated);
+      int first = ownFields;
+      List<String> values =
+          ParsedRows.lazyList(
+              own.size() + keyed.size(),
+              at -> {
+                if (at >= first) {
+                  return at < first + keyed.size()
+                      ? keyed.get(at - first)
+                      : own.get(at - keyed.size());
+                }
+                return named.containsKey(at)
+                    ? agreed(named.get(at), own.get(at), row)
+                    : own.get(at);
+              });
+      return new InputRow(
+          row.place(), values, row.shape(), row.original(), row.doubtful(), row.system());
     }
 
     private String agreed(String name, String own, InputRow row) {

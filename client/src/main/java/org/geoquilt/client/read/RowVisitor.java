@@ -7,7 +7,7 @@ public interface RowVisitor {
   void row(InputRow row);
 
   /** Takes the next rows before they are parsed, which a visitor may leave to another thread. */
-  default void block(CsvBlock block) {
-    block.rows().forEach(this::row);
+  default void block(RowBlock block) {
+    block.parse(parsed -> parsed.rows().forEach(this::row));
   }
 }

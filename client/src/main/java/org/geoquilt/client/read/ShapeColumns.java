@@ -1,9 +1,11 @@
 package org.geoquilt.client.read;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -144,10 +146,14 @@ public record ShapeColumns(
         original);
   }
 
-  /** Returns the file's field for each of a row's values. */
-  int[] fieldsOfValues() {
+  /** Returns so many rows with their columns, which are given in the order of the file. */
+  ParsedRows parsed(int size, IntFunction<InputRow> row, List<? extends FieldValues> fields) {
     int others = countOthers(names.size());
-    return IntStream.range(0, others + positions.size()).map(at -> fieldOf(at, others)).toArray();
+    List<FieldValues> ordered = new ArrayList<>();
+    for (int at = 0; at < others + positions.size(); at++) {
+      ordered.add(fields.get(fieldOf(at, others)));
+    }
+    return ParsedRows.of(size, row, ordered, rivals.isEmpty() && !coordinates.systemVaries());
   }
 
   /** Returns the file's field for a position in a row, in which the geometry's fields come last. */

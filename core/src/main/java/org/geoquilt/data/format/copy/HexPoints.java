@@ -3,10 +3,9 @@ package org.geoquilt.data.format.copy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import org.geoquilt.data.format.Hex;
 
 /**
  * Reads points in hexadecimal EWKB without making objects. Such a text is a header, which has the
@@ -14,24 +13,18 @@ import java.util.stream.IntStream;
  */
 public final class HexPoints {
   private static final int ORDINATE_DIGITS = 2 * Double.BYTES;
-  public static final int COORDINATE_DIGITS = 2 * ORDINATE_DIGITS;
+  private static final int COORDINATE_DIGITS = 2 * ORDINATE_DIGITS;
 
   /** This is a little-endian point without Z or M, and with or without an SRID. */
   private static final Pattern POINT =
       Pattern.compile("01010000(00|20\\p{XDigit}{8})\\p{XDigit}{32}");
 
-  public static final int MOST_DIGITS = 50;
-
-  /** The value of each byte as a digit, or -1. */
-  private static final int[] DIGITS =
-      IntStream.range(0, 256)
-          .map(each -> HexFormat.isHexDigit(each) ? HexFormat.fromHexDigit(each) : -1)
-          .toArray();
+  private static final int MOST_DIGITS = 50;
 
   private HexPoints() {}
 
   /** Returns the header, if the text is a point that this class can read. */
-  public static Optional<byte[]> headerOf(byte[] text, int from, int to) {
+  static Optional<byte[]> headerOf(byte[] text, int from, int to) {
     return to - from <= MOST_DIGITS
             && POINT.matcher(new String(text, from, to - from, ISO_8859_1)).matches()
         ? Optional.of(Arrays.copyOfRange(text, from, to - COORDINATE_DIGITS))
@@ -39,17 +32,17 @@ public final class HexPoints {
   }
 
   /** Whether the text has this header, and the length of a point. */
-  public static boolean hasHeader(byte[] header, byte[] text, int from, int to) {
+  static boolean hasHeader(byte[] header, byte[] text, int from, int to) {
     return to - from == header.length + COORDINATE_DIGITS
         && Arrays.equals(text, from, from + header.length, header, 0, header.length);
   }
 
   /** Of the point that ends here. It returns NaN if a character is no hexadecimal digit. */
-  public static double x(byte[] text, int end) {
+  static double x(byte[] text, int end) {
     return ordinate(text, end - COORDINATE_DIGITS);
   }
 
-  public static double y(byte[] text, int end) {
+  static double y(byte[] text, int end) {
     return ordinate(text, end - ORDINATE_DIGITS);
   }
 
@@ -64,7 +57,7 @@ public final class HexPoints {
     long bits = 0;
     int signs = 0;
     for (int at = from; at < from + ORDINATE_DIGITS; at += 2) {
-      int octet = DIGITS[text[at] & 0xFF] << 4 | DIGITS[text[at + 1] & 0xFF];
+      int octet = Hex.octetAt(text, at);
       signs |= octet;
       bits = bits << Byte.SIZE | octet;
     }
