@@ -17,6 +17,21 @@ public record Box(double minX, double minY, double maxX, double maxY) {
         : new Box(envelope.getMinX(), envelope.getMinY(), envelope.getMaxX(), envelope.getMaxY());
   }
 
+  /** Returns the box of the vertices from one offset to another, in an array of x, y, x, y. */
+  static Box ofVertices(double[] xy, int first, int last) {
+    double minX = xy[first];
+    double minY = xy[first + 1];
+    double maxX = minX;
+    double maxY = minY;
+    for (int at = first + 2; at <= last; at += 2) {
+      minX = Math.min(minX, xy[at]);
+      maxX = Math.max(maxX, xy[at]);
+      minY = Math.min(minY, xy[at + 1]);
+      maxY = Math.max(maxY, xy[at + 1]);
+    }
+    return new Box(minX, minY, maxX, maxY);
+  }
+
   public boolean isEmpty() {
     return minX > maxX || minY > maxY;
   }

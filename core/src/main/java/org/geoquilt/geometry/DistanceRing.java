@@ -1,12 +1,12 @@
 package org.geoquilt.geometry;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.IndexedShape.Side;
 
 /**
  * Distance tests in bulk, by the triangle inequality: sorts a batch of points by whether they are
- * within some distance of a shape. The gap from the centre of a run of points, give or take the
- * run's radius, decides most runs whole. For one thread.
+ * within some distance of a shape. The shape's {@link Vicinity} decides most runs of points whole. For one thread.
  */
 public final class DistanceRing {
   /** The points that are surely within the distance. */
@@ -22,12 +22,10 @@ public final class DistanceRing {
   private final boolean holdsInside;
   private final Gauge gauge;
 
-  // The walk in progress. Gaps below the one are surely within the distance, above the other not.
-  private double near;
-  private double far;
-  private double error;
-  private IndexedShape shape;
-  private Box shapeBox;
+  // The walk in progress.
+  private Vicinity vicinity;
+  private double farthest;
+private Box shapeBox;
   private Box window;
 
   /**
@@ -46,8 +44,12 @@ public final class DistanceRing {
 
   /** Holds those of the points that are within the distance of a place in the box. */
   public Box around(Box box) {
+    return gauge.widen(box, farthest(box));
+  }
+
+  private double farthest(Box box) {
     double gap = metric.greatestGap(distance);
-    return gauge.widen(box, gap + gauge.error() + metric.error(gap, box));
+    return gap + gauge.error() + metric.error(gap, box);
   }
 
   /**
@@ -59,13 +61,14 @@ public final class DistanceRing {
   public void sort(IndexedShape target, Box box) {
     within.clear();
     unsure.clear();
-    shape = target;
     shapeBox = box;
     window = around(box);
-    error = gauge.error() + metric.error(metric.greatestGap(distance), box);
-    near = metric.leastGap(distance) - error;
-    far = metric.greatestGap(distance) + error;
-    visit(tree.rootLevel(), 0, false, Side.UNKNOWN);
+    Box shared = window.intersection(tree.bounds());
+    if (!shared.isEmpty()) {
+      farthest = farthest(box);
+      vicinity = new Vicinity(target, box, metric, distance, holdsInside, shared);
+      visit(tree.rootLevel(), 0, false, Side.UNKNOWN);
+    }
   }
 
   /**
@@ -76,28 +79,22 @@ public final class DistanceRing {
    */
   private void visit(int level, int node, boolean known, Side inherited) {
     Box box = tree.box(level, node);
-    if (box.isEmpty() || !box.intersects(window) || gauge.least(box, shapeBox) > far) {
+    if (box.isEmpty() || !box.intersects(window) || gauge.least(box, shapeBox) > farthest) {
       return;
     }
     Side side = inherited;
     boolean isKnown = known;
-    if (box.margin() < window.margin() && (known || shape.isKnownIn(box))) {
+    Box shared = box.intersection(window);
+    if (isWorthDeciding(box) && (known || vicinity.shape.isKnownIn(shared))) {
       isKnown = true;
-      double x = (box.minX() + box.maxX()) / 2;
-      double y = (box.minY() + box.maxY()) / 2;
-      double radius = gauge.most(box.maxX() - x, box.maxY() - y) * (1 + 1e-6) + error;
-      double gap = shape.gapToEdges(x, y, 2 * radius + far + error);
-      if (gap + radius < near) {
-        addAll(level, node);
+      Vicinity.Finding finding = vicinity.verdict(shared, inherited);
+      if (finding.verdict() == Verdict.NEARER) {
+        points.addIn(window, points.first(level, node), points.end(level, node), within);
+      }
+      if (finding.verdict() != Verdict.TOO_CLOSE_TO_CALL) {
         return;
       }
-      side = side == Side.UNKNOWN && gap > radius ? shape.sideOf(x, y) : side;
-      if (side == Side.INSIDE && holdsInside) {
-        addAll(level, node);
-        return;
-      } else if (side == Side.OUTSIDE && gap - radius > far) {
-        return;
-      }
+      side = finding.side();
     }
     if (level == 0) {
       sortPoints(node, isKnown, side);
@@ -109,14 +106,14 @@ public final class DistanceRing {
     }
   }
 
-  private void addAll(int level, int node) {
-    points.addIn(Box.EVERYWHERE, points.first(level, node), points.end(level, node), within);
+  /** A box as large as the shape's surroundings is seldom on one side of them. */
+  private boolean isWorthDeciding(Box box) {
+    return box.margin() < window.margin() / 2;
   }
 
   /** A point that has been measured often decides the next one too. */
   private void sortPoints(int leaf, boolean known, Side inherited) {
-    Box box = tree.box(0, leaf);
-    double limit = far + Math.min(far, box.margin()) + error;
+    double spread = Math.min(vicinity.far, tree.box(0, leaf).margin());
     int last = -1;
     double gap = 0;
     Side side = inherited;
@@ -126,18 +123,18 @@ public final class DistanceRing {
       if (!window.contains(x, y)) {
         continue;
       }
-      double apart = last < 0 ? 0 : gauge.most(x - points.x(last), y - points.y(last));
+      double apart = last < 0 ? 0 : vicinity.apart(x - points.x(last), y - points.y(last));
       boolean follows = last >= 0 && (known || apart == 0);
-      if (!(follows && (gap + apart < near || gap - apart > far))) {
+      if (!(follows && (gap + apart < vicinity.near || gap - apart > vicinity.far))) {
         last = point;
         apart = 0;
-        gap = shape.gapToEdges(x, y, limit);
-        side = gap < near || inherited != Side.UNKNOWN ? inherited : shape.sideOf(x, y);
+        gap = vicinity.gap(x, y, vicinity.near, 2 * vicinity.far - vicinity.near + spread);
+        side = gap < vicinity.near || inherited != Side.UNKNOWN ? inherited : vicinity.sideOf(x, y);
       }
-      if (gap + apart < near || (side == Side.INSIDE && holdsInside)) {
-        within.add(point);
-      } else if (side != Side.OUTSIDE || gap - apart <= far) {
-        unsure.add(point);
+      switch (vicinity.verdict(gap, apart, side)) {
+        case NEARER -> within.add(point);
+        case TOO_CLOSE_TO_CALL -> unsure.add(point);
+        case FARTHER -> {}
       }
     }
   }

@@ -1,4 +1,5 @@
 package org.geoquilt.geometry;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,13 +18,16 @@ import org.locationtech.jts.geom.Polygon;
  * distances mean.
  *
  * <p>Most tests are decided by the angle alone: a radian is between 6,335 and 6,400 km everywhere.
- * Only a pair within that 1% of the limit is measured on the ellipsoid.
+ * A pair within that 1% of the limit is decided by its chord, and only then by its geodesic.
  */
 public final class GeodesicShape {
   /** Places this close, a third of a micrometre, coincide: rounding moves a place far less. */
   private static final double COINCIDENT = 5e-14 * 5e-14;
 
   private static final double ANYWHERE = 5;
+
+  /** In metres. It is far more than the rounding of a chord, a geodesic or SQL's distances. */
+  private static final double CHORD_ERROR = 1e-5;
 
   /** Below this, two terms of the series give the arc to one part in a billion. */
   private static final double SHORT_CHORD = 0.02;
@@ -254,9 +258,35 @@ public final class GeodesicShape {
   }
 
   private boolean isWithin(Nearest nearest, double metres) {
-    return metres >= 0
-        && nearest.first != null
-        && (nearest.isSettled() || metres(nearest, earth) <= metres);
+    if (!(metres >= 0) || nearest.first == null || nearest.isSettled()) {
+      return metres >= 0 && nearest.first != null;
+    }
+    Verdict verdict = byChord(nearest, earth, metres);
+    return verdict == Verdict.TOO_CLOSE_TO_CALL
+        ? metres(nearest, earth) <= metres
+        : verdict == Verdict.NEARER;
+  }
+
+  /** Compares the distance from a place to the edges with another, and solves no geodesic. */
+  Verdict compareToEdges(UnitVector place, Geodesic on, double metres) {
+    double widest = (metres + CHORD_ERROR) / Geodesy.LEAST_RADIUS;
+    Nearest nearest = searchEdges(place, new Nearest(widest * widest, COINCIDENT));
+    return nearest.first == null ? Verdict.FARTHER : byChord(nearest, on, metres);
+  }
+
+  /**
+   * A geodesic is no shorter than its chord through the Earth. By Schur's theorem it is no longer
+   * than the arc over that chord which has the ellipsoid's least radius.
+   */
+  private static Verdict byChord(Nearest nearest, Geodesic on, double metres) {
+    double chord = Math.sqrt(nearest.first.onSurface(on).separation(nearest.second.onSurface(on)));
+    double angle = chord / Geodesy.LEAST_RADIUS;
+    if (chord > metres + CHORD_ERROR) {
+      return Verdict.FARTHER;
+    }
+    return angle < 1 && chord * (1 + angle * angle / 20) < metres - CHORD_ERROR
+        ? Verdict.NEARER
+        : Verdict.TOO_CLOSE_TO_CALL;
   }
 
   private Nearest search(GeodesicShape other, Nearest nearest) {

@@ -1,21 +1,83 @@
 package org.geoquilt.geometry;
 
+import java.util.function.Supplier;
 import org.geoquilt.geometry.EdgeDistance.Verdict;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
 
 /**
- * An {@link IndexedShape} on the globe.
- *
- * @param arcs of the whole shape, or of the giant's known edges
- * @param giant null for a whole shape
+ * An {@link IndexedShape} on the globe. A {@link LocalPlane} decides most comparisons by its planar
+ * edges, so those and its arcs are each indexed on first use. Threads may race to do so, with equal
+ * results.
  */
-record GlobeShape(GeodesicShape arcs, PartialGiant giant) implements IndexedShape {
+final class GlobeShape implements IndexedShape {
   /** Places with a smaller gap coincide, whatever side they are on. */
   private static final double TOUCHING = 1e-12;
 
+  /** A vertex takes about this much in the geometry, among the arcs and among the planar edges. */
+  private static final long BYTES_PER_VERTEX = 140;
+
+  /** Null for a whole shape. */
+  private final PartialGiant giant;
+
+  private final Box box;
+  private final double bulge;
+  private final int vertices;
+  private final Supplier<GeodesicShape> makeArcs;
+  private final Supplier<PreparedShape> makeFlat;
+  private volatile GeodesicShape arcs;
+  private volatile PreparedShape flat;
+  private volatile boolean hasNoFlat;
+
+  GlobeShape(Geometry whole) {
+    giant = null;
+    box = Box.of(whole);
+    bulge = Geodesy.bulge(whole);
+    vertices = whole.getNumPoints();
+    makeArcs = () -> Geodesy.prepare(whole);
+    makeFlat = () -> PreparedShape.of(whole);
+    // An edge between antipodes is an error, whether or not it is ever searched.
+    arcs = bulge < Geodesy.UNBOUNDED ? null : makeArcs.get();
+  }
+
+  /** The arcs are those of the giant's known edges. */
+  GlobeShape(PartialGiant giant, Supplier<GeodesicShape> arcs) {
+    this.giant = giant;
+    box = giant.fragments().bounds();
+    bulge = giant.longEdges().isEmpty() ? giant.bulge() : Geodesy.UNBOUNDED;
+    vertices = 0;
+    makeArcs = arcs;
+    makeFlat = giant::fragments;
+  }
+
+  private GeodesicShape arcs() {
+    GeodesicShape known = arcs;
+    if (known == null) {
+      known = makeArcs.get();
+      arcs = known;
+    }
+    return known;
+  }
+
+  /** Returns the shape with straight edges, or null if chains do not suit it. */
+  PreparedShape flat() {
+    if (flat == null && !hasNoFlat) {
+      PreparedShape made = makeFlat.get();
+      flat = made;
+      hasNoFlat = made == null;
+    }
+    return flat;
+  }
+
+  /** Returns a plane on which {@link #flat} stands for this shape near a box, or null. */
+  LocalPlane planeFor(Metric metric, double distance, Box around) {
+    LocalPlane plane = LocalPlane.of(metric, distance, around, bulge);
+    return plane == null || flat() == null ? null : plane;
+  }
+
   @Override
   public double gapToEdges(double x, double y, double limit) {
-    return arcs.gapToEdges(UnitVector.of(x, y), limit);
+    return arcs().gapToEdges(UnitVector.of(x, y), limit);
   }
 
   @Override
@@ -23,7 +85,7 @@ record GlobeShape(GeodesicShape arcs, PartialGiant giant) implements IndexedShap
     if (giant != null) {
       return giant.sideOnGlobe(x, y);
     }
-    return arcs.isArea() && arcs.contains(UnitVector.of(x, y)) ? Side.INSIDE : Side.OUTSIDE;
+    return arcs().isArea() && arcs().contains(UnitVector.of(x, y)) ? Side.INSIDE : Side.OUTSIDE;
   }
 
   @Override
@@ -35,27 +97,48 @@ record GlobeShape(GeodesicShape arcs, PartialGiant giant) implements IndexedShap
   public double distance(double x, double y, Metric metric) {
     return switch (sideOf(x, y)) {
       case INSIDE -> 0;
-      case OUTSIDE -> arcs.metresToEdges(UnitVector.of(x, y), metric.earth);
+      case OUTSIDE -> arcs().metresToEdges(UnitVector.of(x, y), metric.earth);
       case UNKNOWN -> gapToEdges(x, y, 1) < TOUCHING ? 0 : Double.NaN;
     };
   }
 
   @Override
   public double distance(IndexedShape other, Metric metric) {
-    GeodesicShape theirs = ((GlobeShape) other).arcs;
+    GeodesicShape theirs = ((GlobeShape) other).arcs();
     Side side = sideOfParts(theirs);
-    double metres = side == Side.INSIDE ? 0 : arcs.distance(theirs, metric.earth);
+    double metres = side == Side.INSIDE ? 0 : arcs().distance(theirs, metric.earth);
     return side == Side.UNKNOWN && metres > 0 ? Double.NaN : metres;
   }
 
   @Override
+  public Verdict compare(double x, double y, Metric metric, double distance) {
+    Verdict verdict = arcs().compareToEdges(UnitVector.of(x, y), metric.earth, distance);
+    return verdict == Verdict.FARTHER && sideOf(x, y) != Side.OUTSIDE
+        ? Verdict.TOO_CLOSE_TO_CALL
+        : verdict;
+  }
+
+  @Override
   public Verdict compare(IndexedShape other, Metric metric, double distance) {
-    GeodesicShape theirs = ((GlobeShape) other).arcs;
+    GlobeShape theirs = (GlobeShape) other;
+    Box smaller = giant == null && box.margin() < theirs.box.margin() ? box : theirs.box;
+    double bulges = bulge + theirs.bulge;
+    LocalPlane plane = LocalPlane.of(metric, distance, smaller, bulges);
+    Verdict verdict =
+        plane == null || flat() == null || theirs.flat() == null
+            ? Verdict.TOO_CLOSE_TO_CALL
+            : plane.compare(flat(), theirs.flat());
+    return verdict == Verdict.TOO_CLOSE_TO_CALL
+        ? compareArcs(theirs.arcs(), metric, distance)
+        : verdict;
+  }
+
+  private Verdict compareArcs(GeodesicShape theirs, Metric metric, double distance) {
     double error = metric.error(metric.greatestGap(distance), Box.EMPTY);
     double near = metric.leastGap(distance) - error;
     double far = metric.greatestGap(distance) + error;
     Side side = sideOfParts(theirs);
-    double gap = side == Side.INSIDE ? 0 : arcs.gap(theirs, near - error, far + error);
+    double gap = side == Side.INSIDE ? 0 : arcs().gap(theirs, near - error, far + error);
     if (gap < near) {
       return Verdict.NEARER;
     }
@@ -80,6 +163,6 @@ record GlobeShape(GeodesicShape arcs, PartialGiant giant) implements IndexedShap
 
   @Override
   public long heapBytes() {
-    return arcs.heapBytes();
+    return 1024 + BYTES_PER_VERTEX * vertices;
   }
 }

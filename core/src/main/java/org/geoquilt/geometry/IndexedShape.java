@@ -1,4 +1,5 @@
 package org.geoquilt.geometry;
+import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
   /** For this metric, and on the globe for both. On the plane, null unless chains suit it. */
   static IndexedShape of(Geometry geometry, Metric metric) {
     return metric.isGeodesic()
-        ? new GlobeShape(Geodesy.prepare(geometry), null)
+        ? new GlobeShape(geometry)
         : onPlane(PreparedShape.of(geometry));
   }
 
@@ -37,12 +38,15 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
   }
 
   /** The arcs are {@link GeodesicShape#ofEdges} of all its fragments, in any shares. */
-  static IndexedShape onGlobe(PartialGiant giant, List<GeodesicShape> arcs) {
-    List<GeodesicShape> all = new ArrayList<>(arcs);
-    all.add(
-        Geodesy.prepare(
-            PartialGiant.edges(new PreparedShape(List.of()), giant.longEdges().ends())));
-    return new GlobeShape(new GeodesicShape(all), giant);
+  static IndexedShape onGlobe(PartialGiant giant, Supplier<List<GeodesicShape>> arcs) {
+    return new GlobeShape(
+        giant,
+        () -> {
+          List<GeodesicShape> all = new ArrayList<>(arcs.get());
+          PreparedShape none = new PreparedShape(List.of());
+          all.add(Geodesy.prepare(PartialGiant.edges(none, giant.longEdges().ends())));
+          return new GeodesicShape(all);
+        });
   }
 
   /** The gap from a place to the nearest edge or point that is known, or the limit if less. */
@@ -58,7 +62,10 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
   /** To a whole shape that was indexed alike. */
   double distance(IndexedShape other, Metric metric);
 
-  /** How the distance to such a shape compares with this one, where gaps can tell. */
+  /** How the distance to a place compares with this one, where that is quicker than measuring. */
+  EdgeDistance.Verdict compare(double x, double y, Metric metric, double distance);
+
+  /** How the distance to a whole shape compares with this one, where gaps can tell. */
   EdgeDistance.Verdict compare(IndexedShape other, Metric metric, double distance);
 
   long heapBytes();

@@ -13,17 +13,20 @@ final class NearestLeaves {
   private final PackedRTree one;
   private final PackedRTree other;
   private final Visitor visitor;
-  private double limit;
+  private final double scale;
+private double limit;
 
-  private NearestLeaves(PackedRTree one, PackedRTree other, double limit, Visitor visitor) {
+  private NearestLeaves(PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
     this.one = one;
     this.other = other;
-    this.limit = limit;
+    this.scale = scale;
+this.limit = limit;
     this.visitor = visitor;
   }
 
-  static void search(PackedRTree one, PackedRTree other, double limit, Visitor visitor) {
-    new NearestLeaves(one, other, limit, visitor).visit(one.rootLevel(), 0, other.rootLevel(), 0);
+  /** Differences in x are multiplied by the scale. */
+static void search(PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
+    new NearestLeaves(one, other, scale, limit, visitor).visit(one.rootLevel(), 0, other.rootLevel(), 0);
   }
 
   /** Opens the larger of two nodes. */
@@ -68,14 +71,14 @@ final class NearestLeaves {
     return boxes[4 * node + 2] - boxes[4 * node] + boxes[4 * node + 3] - boxes[4 * node + 1];
   }
 
-  private static double squaredGap(float[] boxes, int node, float[] others, int otherNode) {
-    double sum = 0;
-    for (int axis = 0; axis < 2; axis++) {
-      double after = (double) boxes[4 * node + axis] - others[4 * otherNode + axis + 2];
-      double before = (double) others[4 * otherNode + axis] - boxes[4 * node + axis + 2];
-      double gap = after > 0 ? after : before > 0 ? before : 0;
-      sum += gap * gap;
-    }
-    return sum;
+  private double squaredGap(float[] boxes, int node, float[] others, int otherNode) {
+    double across = scale * gap(boxes, 4 * node, others, 4 * otherNode);
+    double up = gap(boxes, 4 * node + 1, others, 4 * otherNode + 1);
+    return across * across + up * up;
+  }
+
+  private static double gap(float[] boxes, int at, float[] others, int other) {
+    double after = (double) boxes[at] - others[other + 2];
+    return Math.max(0, Math.max(after, (double) others[other] - boxes[at + 2]));
   }
 }

@@ -110,11 +110,11 @@ public final class PackedRTree {
     return bounds;
   }
 
-  /** The square of the distance from a place to a node's box. */
-  double squaredGap(int level, int node, double x, double y) {
+  /** The square of the distance from a place to a node's box, with differences in x scaled. */
+  double squaredGap(int level, int node, double x, double y, double scale) {
     float[] boxes = levels[level];
-    double across = Box.outside(x, boxes[4 * node], boxes[4 * node + 2]);
-    double up = Box.outside(y, boxes[4 * node + 1], boxes[4 * node + 3]);
+    double across = scale * Math.max(0, Math.max(boxes[4 * node] - x, x - boxes[4 * node + 2]));
+    double up = Math.max(0, Math.max(boxes[4 * node + 1] - y, y - boxes[4 * node + 3]));
     return across * across + up * up;
   }
 

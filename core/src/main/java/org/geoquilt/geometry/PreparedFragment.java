@@ -173,24 +173,11 @@ public final class PreparedFragment {
     if (boxes == null) {
       boxes = new Box[Math.ceilDiv(edges.length, BLOCK_EDGES)];
       for (int block = 0; block < boxes.length; block++) {
-        boxes[block] = bounds(edges[block * BLOCK_EDGES], edges[blockEnd(block) - 1] + 2);
+        boxes[block] = Box.ofVertices(xy, edges[block * BLOCK_EDGES], edges[blockEnd(block) - 1] + 2);
       }
       blocks = boxes;
     }
     return boxes;
   }
 
-  private Box bounds(int firstOffset, int lastOffset) {
-    double minX = xy[firstOffset];
-    double minY = xy[firstOffset + 1];
-    double maxX = minX;
-    double maxY = minY;
-    for (int at = firstOffset + 2; at <= lastOffset; at += 2) {
-      minX = xy[at] < minX ? xy[at] : minX;
-      maxX = xy[at] > maxX ? xy[at] : maxX;
-      minY = xy[at + 1] < minY ? xy[at + 1] : minY;
-      maxY = xy[at + 1] > maxY ? xy[at + 1] : maxY;
-    }
-    return new Box(minX, minY, maxX, maxY);
   }
-}

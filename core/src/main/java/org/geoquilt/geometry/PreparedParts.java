@@ -14,7 +14,7 @@ import org.locationtech.jts.geom.Puntal;
 public final class PreparedParts {
   private final PreparedShape parts;
   private final Box box;
-  private PlanarShape edges;
+  
 
   /**
    * Prepares a shape that is not empty.
@@ -47,11 +47,7 @@ public final class PreparedParts {
 
   /** Correctly rounded, for shapes that do not meet and that {@link Metric#PLANE} suits. */
   public double distanceApart(PreparedParts other) {
-    return edges().distanceApart(other.edges());
+    return parts.edgeTree().distanceApart(other.parts.edgeTree());
   }
 
-  private PlanarShape edges() {
-    edges = edges == null ? new PlanarShape(parts, null) : edges;
-    return edges;
   }
-}

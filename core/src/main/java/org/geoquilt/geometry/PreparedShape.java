@@ -17,6 +17,9 @@ public final class PreparedShape {
   /** Null when there is only one fragment. */
   private final PackedRTree tree;
 
+  /** Made on first use. Threads may race to do so, with equal results. */
+  private volatile EdgeTree edgeTree;
+
   /** Of fragments whose cells are disjoint, in key order. */
   public PreparedShape(List<PreparedFragment> fragments) {
     this.fragments = fragments;
@@ -67,7 +70,7 @@ public final class PreparedShape {
 
   /** About what it takes of the heap, once it has been used. */
   public long heapBytes() {
-    return fragments.stream().mapToLong(each -> 384 + 12L * each.xy.length).sum();
+    return fragments.stream().mapToLong(each -> 512 + 14L * each.xy.length).sum();
   }
 
   public boolean isArea() {
@@ -81,6 +84,21 @@ public final class PreparedShape {
 
   Box bounds() {
     return tree == null ? fragments.getFirst().box : tree.bounds();
+  }
+
+  EdgeTree edgeTree() {
+    EdgeTree known = edgeTree;
+    if (known == null) {
+      known = new EdgeTree(fragments);
+      edgeTree = known;
+    }
+    return known;
+  }
+
+  /** True only if this is an area with one vertex of the other inside, or on its boundary. */
+  boolean holdsFirstVertexOf(PreparedShape other) {
+    double[] xy = other.fragments.isEmpty() ? new double[0] : other.fragments.getFirst().xy;
+    return xy.length > 0 && holds(xy[0], xy[1]);
   }
 
   /** Visits at least the fragments whose boxes have any of the points. */

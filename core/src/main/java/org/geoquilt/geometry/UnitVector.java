@@ -1,4 +1,5 @@
 package org.geoquilt.geometry;
+import net.sf.geographiclib.Geodesic;
 
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -23,6 +24,13 @@ record UnitVector(double x, double y, double z) {
 
   double latitude() {
     return Math.toDegrees(Math.atan2(z, Math.hypot(x, y)));
+  }
+
+  /** Returns the point of an ellipsoid, in metres from its centre, that has this vertical. */
+  UnitVector onSurface(Geodesic earth) {
+    double eccentricity = earth.Flattening() * (2 - earth.Flattening());
+    double radius = earth.EquatorialRadius() / Math.sqrt(1 - eccentricity * z * z);
+    return new UnitVector(radius * x, radius * y, radius * (1 - eccentricity) * z);
   }
 
   double dot(UnitVector other) {

@@ -27,6 +27,9 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   /** Shapes smaller than this are as quick to read again as to look up. */
   private static final int LEAST_BYTES_TO_KEEP = 512;
 
+  /** In degrees. A shape whose box bounds its bulge so closely is not read to find a better bound. */
+  private static final double NEGLIGIBLE_BULGE = 1e-5;
+
   /** Of a giant, as much as the segment holds. Null for a collection. */
   public PreparedShape shape(int row, Box box) {
     SpatialForm form = segment.form(row);
@@ -48,27 +51,25 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
 
   /** Of a row that is not a giant. Null for a collection on the plane. */
   IndexedShape indexed(int row, Metric metric) {
-    Supplier<IndexedShape> make =
-        () ->
-            metric.isGeodesic()
-                ? IndexedShape.of(geometry(row), metric)
-                : IndexedShape.onPlane(shape(row, SegmentIndex.box(segment, row)));
+    if (!metric.isGeodesic()) {
+      return IndexedShape.onPlane(shape(row, SegmentIndex.box(segment, row)));
+    }
+    Supplier<IndexedShape> make = () -> IndexedShape.of(geometry(row), metric);
     return segment.form(row) == SpatialForm.POINT || segment.shapeBytes(row) < LEAST_BYTES_TO_KEEP
         ? make.get()
-        : cache.value(
-            segment, new Indexed(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
+        : cache.value(segment, new OnGlobe(row), make, IndexedShape::heapBytes);
   }
 
   /** Of a giant's fragments here. */
   GeodesicShape arcs(int row, Box box) {
     return cache.value(
         segment,
-        new Indexed(row, true),
+        new OnGlobe(row),
         () -> GeodesicShape.ofEdges(shape(row, box)),
         GeodesicShape::heapBytes);
   }
 
-  private record Indexed(int row, boolean onGlobe) {}
+  private record OnGlobe(int row) {}
 
   private Geometry geometry(int row) {
     return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
@@ -109,6 +110,25 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
       }
     }
     return found;
+  }
+
+  /** Returns at least the {@link Geodesy#bulge} of every shape in the segment but the giants. */
+  public double greatestBulge() {
+    return cache.value(segment, Straying.class, this::findGreatestBulge, _ -> Double.BYTES);
+  }
+
+  private double findGreatestBulge() {
+    double greatest = 0;
+    for (int row = 0; row < segment.rows() && greatest < Geodesy.UNBOUNDED; row++) {
+      Checkpoint.poll();
+      Box box = SegmentIndex.box(segment, row);
+      if (segment.form(row) == SpatialForm.ORDINARY) {
+        double rough = Geodesy.bulge(box, box.margin());
+        boolean suffices = rough < NEGLIGIBLE_BULGE && !mayLeaveItsBox(segment, row);
+        greatest = Math.max(greatest, suffices ? rough : Geodesy.bulge(geometry(row)));
+      }
+    }
+    return greatest;
   }
 
   /** Otherwise no edge is longer than the shape's box, which bounds its bulge. */

@@ -120,18 +120,25 @@ public final class StoredTable {
     if (segment.form(row) != SpatialForm.GIANT) {
       return derived(segment).indexed(row, metric);
     }
-    Supplier<IndexedShape> make =
-        () ->
-            metric.isGeodesic()
-                ? IndexedShape.of(whole(segment, row), metric)
-                : IndexedShape.onPlane(wholeShape(segment, row));
-    return context
-        .memory()
-        .cache()
-        .value(segment, new WholeIndex(row, metric.isGeodesic()), make, IndexedShape::heapBytes);
+    if (!metric.isGeodesic()) {
+      return IndexedShape.onPlane(wholeShape(segment, row));
+    }
+    Supplier<IndexedShape> make = () -> IndexedShape.of(whole(segment, row), metric);
+    return giant(segment, row, IndexedShape.class, make, IndexedShape::heapBytes);
   }
 
-  private record WholeIndex(int row, boolean onGlobe) {}
+  /** The same for a giant that may be in no segment here. The column is the tiled one. */
+  public IndexedShape indexed(int column, long home, long rowId, Metric metric) {
+    for (Split split : view.rows()) {
+      int row = SegmentIndex.find(split.segment(), home, rowId);
+      if (row >= 0) {
+        return indexed(split.segment(), row, metric);
+      }
+    }
+    return IndexedShape.of(whole(column, home, rowId), metric);
+  }
+
+  
 
   /** The edges of all the fragments of a giant that are held here, as arcs. */
   public List<GeodesicShape> arcs(long home, long rowId, Box box) {

@@ -34,6 +34,9 @@ final class DistanceSearch {
   /** The pairs that a probe which needs one match is offered, before it is offered all. */
   private static final int FIRST_OFFER = 3;
 
+  /** A shape that is so many times smaller than the other is first compared by its box. */
+  private static final int SIZE_RATIO = 4;
+
   private final HaloJoin join;
   private final DistanceTest test;
   private final Probes probes;
@@ -129,7 +132,7 @@ final class DistanceSearch {
         join.checkpoint.run();
       }
       if (!residual.isSettled(probe)) {
-        add(decide(probe, shapes[at[pair]].shape(), shapes[at[pair]].box), probe, at[pair]);
+        add(decide(probe, shapes[at[pair]]), probe, at[pair]);
       }
     }
   }
@@ -161,13 +164,34 @@ final class DistanceSearch {
     }
   }
 
-  private Verdict decide(int probe, IndexedShape shape, Box box) {
+  private Verdict decide(int probe, Neighbour neighbour) {
+    double distance = probes.distance(probe);
+    Verdict byBox = places.isShape(probe) ? decideByBox(probe, neighbour) : Verdict.TOO_CLOSE_TO_CALL;
+    IndexedShape shape = byBox == Verdict.TOO_CLOSE_TO_CALL ? neighbour.shape() : null;
     if (shape == null || (places.isShape(probe) && places.shape(probe) == null)) {
-      return Verdict.TOO_CLOSE_TO_CALL;
+      return byBox;
     }
     return places.isShape(probe)
-        ? test.decide(shape, places.shape(probe), probes.distance(probe))
-        : test.decide(shape, box, places.x[probe], places.y[probe], probes.distance(probe));
+        ? test.decide(shape, places.shape(probe), distance)
+        : test.decide(shape, neighbour.box, places.x[probe], places.y[probe], distance);
+  }
+
+  /** Where one shape is much the smaller, its box most often decides, and it is never read. */
+  private Verdict decideByBox(int probe, Neighbour neighbour) {
+    if (places.isGiant(probe)) {
+      return Verdict.TOO_CLOSE_TO_CALL;
+    }
+    Box own = places.box(probe).widen(places.bulge(probe), places.bulge(probe));
+    boolean probeIsSmall = SIZE_RATIO * own.margin() < neighbour.box.margin();
+    Box small = probeIsSmall ? own : neighbour.box;
+    Box large = probeIsSmall ? neighbour.box : own;
+    if (!(SIZE_RATIO * small.margin() < large.margin() && test.metric().suits(small))) {
+      return Verdict.TOO_CLOSE_TO_CALL;
+    }
+    IndexedShape shape = probeIsSmall ? neighbour.shape() : places.shape(probe);
+    return shape == null
+        ? Verdict.TOO_CLOSE_TO_CALL
+        : test.decideAll(shape, large, small, probes.distance(probe));
   }
 
   private void add(Verdict verdict, int probe, int row) {

@@ -119,9 +119,7 @@ final class Halo {
     double bulge = metric.isGeodesic() ? Geodesy.bulge(shape) : 0;
     return new Neighbour(
         Box.of(shape).widen(bulge, bulge),
-        false,
-        () -> shape,
-        () -> IndexedShape.of(shape, metric));
+        metric, () -> shape, by -> IndexedShape.of(shape, by));
   }
 
   private static long[] longs(Batch rows, int column) {

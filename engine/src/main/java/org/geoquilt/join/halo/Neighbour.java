@@ -1,4 +1,6 @@
 package org.geoquilt.join.halo;
+import java.util.function.Function;
+import org.geoquilt.geometry.Metric;
 
 import java.util.function.Supplier;
 import org.geoquilt.geometry.Box;
@@ -17,12 +19,27 @@ public final class Neighbour {
   private final Supplier<IndexedShape> index;
   private IndexedShape shape;
 
+  private final Function<Metric, IndexedShape> wholeIndex;
+  private IndexedShape wholeShape;
+  private boolean wholeIsOnGlobe;
+
+  /** For a shape that is at hand whole, in a search by this metric. */
   public Neighbour(
-      Box box, boolean isPartial, Supplier<Geometry> whole, Supplier<IndexedShape> index) {
+      Box box, Metric metric, Supplier<Geometry> whole, Function<Metric, IndexedShape> wholeIndex) {
+    this(box, false, whole, () -> wholeIndex.apply(metric), wholeIndex);
+  }
+
+  Neighbour(
+      Box box,
+      boolean isPartial,
+      Supplier<Geometry> whole,
+      Supplier<IndexedShape> index,
+      Function<Metric, IndexedShape> wholeIndex) {
     this.box = box;
     this.isPartial = isPartial;
     this.whole = whole;
     this.index = index;
+    this.wholeIndex = wholeIndex;
   }
 
   /** Whether its box says all about where it lies. */
@@ -34,6 +51,15 @@ public final class Neighbour {
   public IndexedShape shape() {
     shape = shape == null ? index.get() : shape;
     return shape;
+  }
+
+  /** The same for all of it and any metric that suits its box. A giant may have to be fetched. */
+  IndexedShape wholeShape(Metric metric) {
+    if (wholeShape == null || wholeIsOnGlobe != metric.isGeodesic()) {
+      wholeShape = wholeIndex.apply(metric);
+      wholeIsOnGlobe = metric.isGeodesic();
+    }
+    return wholeShape;
   }
 
   /** For a giant of which more has become known. */

@@ -1,4 +1,6 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.geometry.IndexedShape;
 
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -59,7 +61,7 @@ final class NeighbourColumn extends LazyVector implements MeasurableShapes {
   @Override
   public double[] distancesTo(Vector vector, Metric metric) {
     Set<Integer> srids = neighbourhood.side.geometry().srids();
-    if (metric.isGeodesic() != neighbourhood.metric.isGeodesic() || srids.size() != 1) {
+    if (srids.size() != 1 || !Neighbourhood.suits(metric, neighbourhood.side.geometry())) {
       return null;
     }
     Places others = new Places(vector, metric);
@@ -68,11 +70,24 @@ final class NeighbourColumn extends LazyVector implements MeasurableShapes {
     }
     double[] distances = new double[rows.length];
     for (int i = 0; i < distances.length; i++) {
-      distances[i] = measured.of(rows[i], others.x[i], others.y[i], metric);
-      if (Double.isNaN(distances[i]) && rows[i] >= 0 && others.suits(i)) {
-        distances[i] = others.distance(i, shapes[rows[i]], neighbourhood, metric);
+      Checkpoint.poll();
+      distances[i] = rows[i] < 0 ? Double.NaN : measured.of(rows[i], others, i, metric);
+      if (Double.isNaN(distances[i]) && rows[i] >= 0) {
+        distances[i] = distance(others, i, shapes[rows[i]], metric);
       }
     }
     return distances;
+  }
+
+  /** What the neighbourhood has of a giant is tried before the whole. */
+  private double distance(Places others, int row, Neighbour shape, Metric metric) {
+    boolean isIndexedAlike = metric.isGeodesic() == neighbourhood.metric.isGeodesic();
+    double distance =
+        isIndexedAlike && others.suits(row)
+            ? others.distance(row, shape, neighbourhood, metric)
+            : Double.NaN;
+    IndexedShape whole =
+        Double.isNaN(distance) && others.suitsInPieces(row) ? shape.wholeShape(metric) : null;
+    return whole == null ? distance : others.distance(row, whole, metric);
   }
 }

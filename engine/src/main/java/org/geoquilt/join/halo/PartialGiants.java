@@ -1,4 +1,5 @@
 package org.geoquilt.join.halo;
+import org.geoquilt.plan.PlanBuilder;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -82,6 +83,9 @@ final class PartialGiants {
     /** Those of the fragments that are not held here. */
     private final List<PreparedFragment> pulled = new ArrayList<>();
 
+    /** The fragments that are held here, whose index outlasts the task; or null. */
+    private PreparedShape held;
+
     Giant(long id, long home, GiantPart first) {
       this.id = id;
       this.home = home;
@@ -95,12 +99,14 @@ final class PartialGiants {
               first.box().widen(strays, strays),
               partial,
               this::whole,
-              () -> partial ? index() : IndexedShape.of(whole(), metric));
+              () -> partial ? index() : wholeIndex(metric),
+this::wholeIndex);
       byNeighbour.put(neighbour, this);
       for (Split split : table.view.rows()) {
         int row = SegmentIndex.find(split.segment(), home, id);
         if (row >= 0) {
-          table.shape(split.segment(), row, box).fragments().forEach(this::add);
+          held = table.shape(split.segment(), row, box);
+held.fragments().forEach(this::add);
           break;
         }
       }
@@ -114,14 +120,22 @@ final class PartialGiants {
     }
 
     private IndexedShape index() {
-      PreparedShape known = new PreparedShape(List.copyOf(fragments.values()));
+      PreparedShape known =
+          held != null && pulled.isEmpty()
+              ? held
+              : new PreparedShape(List.copyOf(fragments.values()));
       PartialGiant giant = new PartialGiant(known, longEdges, bulge, covers);
       if (!metric.isGeodesic()) {
         return IndexedShape.onPlane(giant);
       }
-      List<GeodesicShape> arcs = new ArrayList<>(table.arcs(home, id, box));
-      arcs.add(GeodesicShape.ofEdges(new PreparedShape(List.copyOf(pulled))));
-      return IndexedShape.onGlobe(giant, arcs);
+      PreparedShape others = new PreparedShape(List.copyOf(pulled));
+      return IndexedShape.onGlobe(
+          giant,
+          () -> PlanBuilder.concat(table.arcs(home, id, box), List.of(GeodesicShape.ofEdges(others))));
+    }
+
+    private IndexedShape wholeIndex(Metric by) {
+      return table.indexed(column, home, id, by);
     }
 
     private Geometry whole() {

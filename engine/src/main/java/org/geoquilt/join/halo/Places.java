@@ -193,6 +193,17 @@ public final class Places {
     return shape.prepared;
   }
 
+  /** True only if a row is the same point or the same stored shape as one of other places. */
+  boolean isSame(int row, Places others, int otherRow) {
+    if (!isShape(row)) {
+      return x[row] == others.x[otherRow] && y[row] == others.y[otherRow];
+    }
+    return stored != null
+        && others.stored != null
+        && stored.segment.equals(others.stored.segment)
+        && stored.rows[row] == others.stored.rows[otherRow];
+  }
+
   /** Of its coordinates. */
   public Box box(int row) {
     return isShape(row) ? shapes[row].box : new Box(x[row], y[row], x[row], y[row]);
@@ -246,7 +257,7 @@ public final class Places {
     return isSure ? distance : Double.NaN;
   }
 
-  private double distance(int row, IndexedShape other, Metric by) {
+  double distance(int row, IndexedShape other, Metric by) {
     if (!isShape(row)) {
       return other.distance(x[row], y[row], by);
     }

@@ -40,7 +40,7 @@ record PulledPoints(PointTree points, Vector geometry, Batch outputs, Metric met
   public Neighbour get(int row) {
     Box place = new Box(points.x(row), points.y(row), points.x(row), points.y(row));
     Supplier<Geometry> point = () -> (Geometry) geometry.get(row);
-    return new Neighbour(place, false, point, () -> IndexedShape.of(point.get(), metric));
+    return new Neighbour(place, metric, point, by -> IndexedShape.of(point.get(), by));
   }
 
   @Override

@@ -177,9 +177,8 @@ final class StoredNeighbours implements Neighbours {
     }
     return new Neighbour(
         box.margin() == 0 ? box : box.widen(bulge, bulge),
-        false,
-        () -> (Geometry) side.geometries().geometry(new int[] {row}).get(0),
-        () -> side.scan().table.indexed(segment, row, metric));
+        metric, () -> (Geometry) side.geometries().geometry(new int[] {row}).get(0),
+        by -> side.scan().table.indexed(segment, row, by));
   }
 
   @Override

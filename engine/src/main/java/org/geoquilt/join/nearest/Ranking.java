@@ -264,12 +264,10 @@ final class Ranking {
     private Batch joined(int[] ofBatch, int[] pairs) {
       Neighbour[] nearest = new Neighbour[pairs.length];
       Measured measured =
-          new Measured(
-              metric, new double[pairs.length], new double[pairs.length], new double[pairs.length]);
-      for (int i = 0; i < pairs.length; i++) {
+          new Measured(metric, places, ofBatch, new double[pairs.length]);
+for (int i = 0; i < pairs.length; i++) {
         nearest[i] = shapes[right[pairs[i]]];
-        measured.x()[i] = places.x[ofBatch[i]];
-        measured.y()[i] = places.y[ofBatch[i]];
+        
         measured.distances()[i] = unrounded[pairs[i]];
       }
       Batch theirs = outputs.take(RowNumbers.take(right, pairs));

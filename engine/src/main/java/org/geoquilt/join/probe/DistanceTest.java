@@ -1,4 +1,5 @@
 package org.geoquilt.join.probe;
+import org.geoquilt.geometry.Vicinity;
 
 import java.util.List;
 import org.geoquilt.data.type.Type;
@@ -60,40 +61,24 @@ public record DistanceTest(DistanceFunction function, boolean strict) {
 
   /** For a point that no bound could decide. */
   public Verdict measure(IndexedShape shape, double x, double y, double limit) {
-    return verdict(shape.distance(x, y, metric()), limit);
+    Verdict verdict = shape.compare(x, y, metric(), limit);
+    return verdict == Verdict.TOO_CLOSE_TO_CALL
+        ? verdict(shape.distance(x, y, metric()), limit)
+        : verdict;
   }
 
   /** For a point, and a shape in this box. */
   public Verdict decide(IndexedShape shape, Box box, double x, double y, double limit) {
-    double far = metric().greatestGap(limit);
-    double error = metric().error(far, box);
-    double gap = shape.gapToEdges(x, y, far + 2 * error);
-    if (gap < metric().leastGap(limit) - error) {
-      return Verdict.NEARER;
-    }
-    return gap > far + error && shape.sideOf(x, y) == IndexedShape.Side.OUTSIDE
-        ? Verdict.FARTHER
-        : measure(shape, x, y, limit);
+    Verdict verdict = decideAll(shape, box, new Box(x, y, x, y), limit);
+    return verdict == Verdict.TOO_CLOSE_TO_CALL ? measure(shape, x, y, limit) : verdict;
   }
 
-  /** For all the points in one box, and a whole shape in another. Only bounds are compared. */
-  public Verdict decideAll(IndexedShape shape, Box shapeBox, Box points, double limit) {
-    double x = (points.minX() + points.maxX()) / 2;
-    double y = (points.minY() + points.maxY()) / 2;
-    double far = metric().greatestGap(limit);
-    double radius = metric().radius(points) * (1 + 1e-6);
-    radius += 2 * metric().error(far + radius, shapeBox.union(points));
-    double gap = shape.gapToEdges(x, y, far + 2 * radius);
-    if (gap + radius < metric().leastGap(limit)) {
-      return Verdict.NEARER;
-    }
-    IndexedShape.Side side = gap > radius ? shape.sideOf(x, y) : IndexedShape.Side.UNKNOWN;
-    if (side == IndexedShape.Side.INSIDE && holds(0, limit)) {
-      return Verdict.NEARER;
-    }
-    return side == IndexedShape.Side.OUTSIDE && gap - radius > far
-        ? Verdict.FARTHER
-        : Verdict.TOO_CLOSE_TO_CALL;
+  /**
+   * For all the places in one box, and a shape in another that is known as far as the limit from
+   * them. Only bounds are compared.
+   */
+  public Verdict decideAll(IndexedShape shape, Box shapeBox, Box places, double limit) {
+    return new Vicinity(shape, shapeBox, metric(), limit, holds(0, limit), places).of(places);
   }
 
   /** The second is whole. */

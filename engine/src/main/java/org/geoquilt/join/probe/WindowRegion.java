@@ -1,4 +1,5 @@
 package org.geoquilt.join.probe;
+import org.geoquilt.scan.DerivedData;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.Box;
@@ -37,6 +38,11 @@ public sealed interface WindowRegion {
     return overlap(box);
   }
 
+  /** Returns the same for a giant's box, from which its arcs may stray any distance. */
+  default Overlap overlapOfGiant(Box box) {
+    return overlapOfShapes(box);
+  }
+
   /** Adds the positions of the stored shapes that surely match, and of those that are in doubt. */
   default void sort(StoredColumn shapes, IntArrayList matching, IntArrayList doubtful) {
     PackedRTree runs = SegmentIndex.of(shapes.segment).runs;
@@ -44,15 +50,17 @@ public sealed interface WindowRegion {
     Overlap ofRun = Overlap.UNKNOWN;
     for (int at = 0; at < shapes.size(); at++) {
       int row = shapes.rows[at];
-      if (row < 0 || shapes.segment.form(row) == SpatialForm.PLACELESS) {
+      SpatialForm form = row < 0 ? SpatialForm.PLACELESS : shapes.segment.form(row);
+      if (form == SpatialForm.PLACELESS) {
         doubtful.add(at);
         continue;
       } else if (row / Segment.RUN_ROWS != run) {
         run = row / Segment.RUN_ROWS;
-        ofRun = overlapIfBounded(runs.leaf(run));
+        ofRun = overlapIfBounded(runs.leaf(run), false);
       }
-      switch (ofRun == Overlap.UNKNOWN
-          ? overlapIfBounded(SegmentIndex.box(shapes.segment, row))
+      boolean isGiant = form == SpatialForm.GIANT;
+      switch (ofRun == Overlap.UNKNOWN || isGiant
+          ? overlapIfBounded(SegmentIndex.box(shapes.segment, row), isGiant)
           : ofRun) {
         case ALL -> matching.add(at);
         case UNKNOWN -> doubtful.add(at);
@@ -61,16 +69,19 @@ public sealed interface WindowRegion {
     }
   }
 
-  private Overlap overlapIfBounded(Box box) {
-    return !box.isEmpty() && Double.isFinite(box.margin()) ? overlapOfShapes(box) : Overlap.UNKNOWN;
+  private Overlap overlapIfBounded(Box box, boolean isGiant) {
+    if (box.isEmpty() || !Double.isFinite(box.margin())) {
+      return Overlap.UNKNOWN;
+    }
+    return isGiant ? overlapOfGiant(box) : overlapOfShapes(box);
   }
 
   /** Returns null unless the side is one shape, with which the segment's rows can be compared. */
-  static WindowRegion of(JoinEdge edge, LookupSource side, Segment probes, Runnable checkpoint) {
+  static WindowRegion of(JoinEdge edge, LookupSource side, DerivedData probes, Runnable checkpoint) {
     if (!(edge.side() instanceof JoinSide.BroadcastSide)
         || edge.probe().distance() != null
         || !side.pages().equals(SidePages.NONE)
-        || !side.srids().accepts(probes.srids())
+        || !side.srids().accepts(probes.segment().srids())
         || !(side.indexes().getFirst().geometries() instanceof BatchIndex window)
         || window.size() != 1
         || window.reach(0).isEmpty()) {
@@ -88,12 +99,16 @@ public sealed interface WindowRegion {
         DistanceTest test = DistanceTest.of(edge.predicate());
         yield test != null
                 && DistanceTest.suits(window.distance(0))
-                && test.metric().suits(SegmentIndex.of(probes).runs.bounds())
+                && test.metric().suits(SegmentIndex.of(probes.segment()).runs.bounds())
                 && window.indexed(0, test.metric()) != null
-            ? new Vicinity(window, test, side, checkpoint)
+            ? new Surround(window, test, bulge(probes, test), side, checkpoint)
             : null;
       }
     };
+  }
+
+  private static double bulge(DerivedData probes, DistanceTest test) {
+    return test.metric().isGeodesic() && !probes.segment().onlyPoints() ? probes.greatestBulge() : 0;
   }
 
   private static WindowRegion ofArea(Geometry shape, PreparedShape prepared, Where where) {
@@ -164,8 +179,12 @@ public sealed interface WindowRegion {
     }
   }
 
-  /** All within a distance of a shape. The join's own search tests the points near the limit. */
-  record Vicinity(BatchIndex window, DistanceTest test, LookupSource side, Runnable checkpoint)
+  /**
+   * All within a distance of a shape. The join's own search tests the points near the limit.
+   *
+   * @param bulge at least that of any stored shape but a giant; 0 on the plane
+   */
+  record Surround(BatchIndex window, DistanceTest test, double bulge, LookupSource side, Runnable checkpoint)
       implements WindowRegion {
     @Override
     public Overlap overlap(Box box) {
@@ -183,6 +202,12 @@ public sealed interface WindowRegion {
     /** On the globe an edge may leave the box of its ends. */
     @Override
     public Overlap overlapOfShapes(Box box) {
+      Box wide = bulge == 0 ? box : box.widen(bulge, bulge);
+      return test.metric().suits(wide) ? overlap(wide) : overlapOfGiant(box);
+    }
+
+    @Override
+    public Overlap overlapOfGiant(Box box) {
       Overlap overlap = overlap(box);
       return overlap == Overlap.NONE && test.metric().isGeodesic() ? Overlap.UNKNOWN : overlap;
     }

@@ -1,4 +1,5 @@
 package org.geoquilt.optimizer.distribution;
+import org.geoquilt.geometry.Geodesy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -96,10 +97,12 @@ public final class PartitionPruning {
     boolean fewShapes =
         probes.shapes() == 0
             || (readAtHome && probes.isMostlyPoints() && !probes.shapeKeys().equals(KeyRanges.ALL));
-    double span = fewShapes ? 0 : probes.span();
+    // On the globe an edge may leave its shape's box.
+    double bulge = reach == Reach.GEODESIC && !fewShapes ? probes.bulge() : 0;
+    double span = fewShapes ? 0 : probes.span() + bulge;
     if (!(edge.side() instanceof JoinSide.BroadcastSide side)
         || !EnvelopeExpansion.isFaithful(reach, probes.extent())
-        || (reach == Reach.GEODESIC && !fewShapes)) {
+        || bulge >= Geodesy.UNBOUNDED) {
       return Pruning.ALL_KEYS;
     }
     Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
