@@ -29,7 +29,6 @@ import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.eval.NullCheck;
 import org.geoquilt.expression.eval.PacedCondition;
 import org.geoquilt.expression.eval.RangeCheck;
-import org.geoquilt.expression.eval.TimeBuckets;
 import org.geoquilt.expression.eval.Try;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
@@ -50,18 +49,26 @@ public final class ExpressionCompiler {
   /** Their kernels answer for stored shapes unread, whereas a dictionary would decode them. */
   private static final Set<String> UNREAD = Set.of("st_srid", "srid_unless_empty");
 
-  /** Whether a subtree may be evaluated per dictionary entry: not inside one that already is. */
-  private final boolean perEntry;
+  /** What a subtree is evaluated for. */
+  private enum Level {
+    ROWS,
+    /** The entries of a dictionary of timestamps, whose own subtrees may still have buckets. */
+    TIMESTAMPS,
+    /** Any other entries, or buckets. */
+    ENTRIES
+  }
+
+  private final Level level;
 
   /** The costly calls that occur more than once, and their evaluators once they are compiled. */
   private final Map<Expr, CommonSubexpression> repeated = new HashMap<>();
 
-  private ExpressionCompiler(boolean perEntry) {
-    this.perEntry = perEntry;
+  private ExpressionCompiler(Level level) {
+    this.level = level;
   }
 
   public static Evaluator compile(Expr expr) {
-    Evaluator evaluator = new ExpressionCompiler(true).whole(expr);
+    Evaluator evaluator = new ExpressionCompiler(Level.ROWS).whole(expr);
     boolean paced = expr.type() == Type.BOOLEAN && AdaptiveBatchSize.isNeededFor(expr);
     return paced ? new PacedCondition(evaluator) : evaluator;
   }
@@ -115,19 +122,30 @@ public final class ExpressionCompiler {
 
   private Evaluator computed(Expr.Call call) {
     BitSet inputs = call.inputs();
-    if (!perEntry
+    if (level == Level.ENTRIES
         || inputs.cardinality() != 1
         || isQuick(call)
         || UNREAD.contains(call.function())
         || BuiltinFunctions.REGISTRY.isVolatile(call)) {
       return call(call);
     }
-    Evaluator ofEntry = new ExpressionCompiler(false).whole(call.renumber(_ -> 0));
-    Evaluator column = new ColumnValue(inputs.nextSetBit(0));
     TimeBuckets buckets = TimeBuckets.of(call);
+    if (buckets == null && level == Level.TIMESTAMPS) {
+      return call(call);
+    }
+    Level inner = buckets == null && readsTimestamp(call) ? Level.TIMESTAMPS : Level.ENTRIES;
+    Evaluator ofEntry = new ExpressionCompiler(inner).whole(call.renumber(_ -> 0));
+    Evaluator column = new ColumnValue(inputs.nextSetBit(0));
     return buckets == null
         ? new DictionaryEvaluator(column, ofEntry, call.type())
         : buckets.evaluator(column, ofEntry, call.type());
+  }
+
+  private static boolean readsTimestamp(Expr expr) {
+    return expr instanceof Expr.Call call
+        ? call.arguments().stream().anyMatch(ExpressionCompiler::readsTimestamp)
+        : expr instanceof Expr.Input(_, Type type)
+            && (type == Type.TIMESTAMP || type == Type.TIMESTAMPTZ);
   }
 
   /** A plan's time settings are its own, whatever those of the thread which runs it. */

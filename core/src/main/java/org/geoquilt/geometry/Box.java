@@ -96,6 +96,22 @@ public record Box(double minX, double minY, double maxX, double maxY) {
     return new Box(floatBelow(minX), floatBelow(minY), -floatBelow(-maxX), -floatBelow(-maxY));
   }
 
+  /**
+   * Returns the places that meet this box once both are {@link #inSinglePrecision}. So it meets
+   * just the boxes that {@code &&} accepts. It is null for a box that floats do not bound.
+   */
+  public Box reachInSinglePrecision() {
+    if (isEmpty() || !(magnitude() < Float.MAX_VALUE / 2)) {
+      return null;
+    }
+    return new Box(
+        leastReached(minX), leastReached(minY), -leastReached(-maxX), -leastReached(-maxY));
+  }
+
+  private static double leastReached(double least) {
+    return Math.nextUp((double) Math.nextDown((float) floatBelow(least)));
+  }
+
   private static double floatBelow(double value) {
     float nearest = (float) value;
     return nearest <= value ? nearest : Math.nextDown(nearest);

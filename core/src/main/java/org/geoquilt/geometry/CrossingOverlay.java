@@ -11,13 +11,15 @@ import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Dimension;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Polygon;
 
 /**
- * An intersection or a difference from {@link Crossings}, after Weiler and Atherton: each outline
- * is cut at the crossings, and the pieces on the right side of the other are joined.
+ * An intersection, a difference or a union from {@link Crossings}, after Weiler and Atherton: each
+ * outline is cut at the crossings, and the pieces on the right side of the other are joined.
  *
  * <p>Law: for whole shapes the result is OverlayNG's, vertex for vertex, except that points are
  * sorted. So nothing that is computed from it shows which of the two made it.
@@ -56,19 +58,32 @@ public final class CrossingOverlay {
     }
   }
 
-  /** Returns null if a line is not simple, or if the result has a hole or very many parts. */
+  /** Returns null if a line is not simple, or if the result has very many parts. */
   public static Geometry intersection(Crossings crossings) {
-    return crossings.size() > MOST_CROSSINGS ? null : new CrossingOverlay(crossings).overlay(true);
+    return crossings.size() > MOST_CROSSINGS
+        ? null
+        : new CrossingOverlay(crossings).overlay(true, true);
   }
 
   /** Returns the first shape without the second, or null as above, or if the second is a line. */
   public static Geometry difference(Crossings crossings) {
     return crossings.second.isArea() && crossings.size() <= MOST_CROSSINGS
-        ? new CrossingOverlay(crossings).overlay(false)
+        ? new CrossingOverlay(crossings).overlay(false, true)
         : null;
   }
 
-  private Geometry overlay(boolean keepsInside) {
+  /** Returns the union of two whole areas, or null as above, or for any other shapes. */
+  public static Geometry union(Crossings crossings) {
+    boolean areWholeAreas =
+        Stream.of(crossings.first, crossings.second)
+            .allMatch(outline -> outline.isArea() && !outline.isPartial());
+    return areWholeAreas && crossings.size() <= MOST_CROSSINGS
+        ? new CrossingOverlay(crossings).overlay(false, false)
+        : null;
+  }
+
+  /** Each flag says whether the pieces of one outline are kept that lie inside the other. */
+  private Geometry overlay(boolean firstInside, boolean secondInside) {
     Outline first = crossings.first;
     Outline second = crossings.second;
     if (!first.isSimple() || !second.isSimple() || Arrays.asList(places).contains(null)) {
@@ -77,10 +92,10 @@ public final class CrossingOverlay {
       return together(Stream.of(places).sorted().map(factory::createPoint).toList(), Dimension.L);
     }
     if (second.isArea()) {
-      cut(first, crossings.firstEdges, second, keepsInside);
+      cut(first, crossings.firstEdges, second, firstInside);
     }
     if (first.isArea()) {
-      cut(second, crossings.secondEdges, first, true);
+      cut(second, crossings.secondEdges, first, secondInside);
     }
     if (first.isArea() && second.isArea()) {
       return polygons();
@@ -151,7 +166,7 @@ public final class CrossingOverlay {
       sums[pieces.get(piece).to] += piece;
     }
     boolean[] used = new boolean[pieces.size()];
-    List<Polygon> polygons = new ArrayList<>();
+    List<Ring> rings = new ArrayList<>();
     for (int first = 0; first < used.length; first++) {
       List<Coordinate> ring = new ArrayList<>();
       for (int at = first, node = pieces.get(first).from; !used[at]; at = sums[node] - at) {
@@ -164,38 +179,72 @@ public final class CrossingOverlay {
         node = piece.from == node ? piece.to : piece.from;
       }
       if (!ring.isEmpty()) {
-        polygons.add(shell(ring, pieces.get(first).path.size()));
+        rings.add(new Ring(ring, pieces.get(first).path.size()));
       }
     }
-    return polygons.size() > MOST_CROSSINGS || mayNest(polygons)
-        ? null
-        : together(polygons, Dimension.A);
+    return rings.size() > MOST_CROSSINGS ? null : together(nested(rings), Dimension.A);
   }
 
-  /** As in OverlayNG, it runs clockwise from the second vertex of its first piece. */
-  private Polygon shell(List<Coordinate> ring, int firstPiece) {
-    int size = ring.size();
-    Coordinate[] vertices = new Coordinate[size + 1];
-    Arrays.setAll(vertices, at -> ring.get((at + 1) % size));
-    if (Orientation.isCCW(vertices)) {
-      Arrays.setAll(vertices, at -> ring.get((size + firstPiece - 2 - at) % size));
+  /** A closed path of the result, which meets no other. */
+  private static final class Ring {
+    final Coordinate[] vertices;
+    final Envelope envelope = new Envelope();
+    final List<LinearRing> holes = new ArrayList<>(0);
+
+    /** How many of the other rings lie around this one. */
+    int depth;
+
+    private final int firstPiece;
+
+    Ring(List<Coordinate> path, int firstPiece) {
+      this.firstPiece = firstPiece;
+      vertices = path.toArray(new Coordinate[path.size() + 1]);
+      vertices[path.size()] = vertices[0];
+      path.forEach(envelope::expandToInclude);
     }
-    return factory.createPolygon(vertices);
+
+    boolean surrounds(Ring other) {
+      return !equals(other)
+          && envelope.covers(other.envelope)
+          && PointLocation.isInRing(other.vertices[0], vertices);
+    }
+
+    /**
+     * As in OverlayNG, it has the area on its right, and starts at its first piece's second vertex.
+     */
+    LinearRing oriented(GeometryFactory factory) {
+      int size = vertices.length - 1;
+      boolean isReversed = Orientation.isCCW(vertices) == (depth % 2 == 0);
+      Coordinate[] ordered = new Coordinate[size + 1];
+      for (int at = 0; at <= size; at++) {
+        ordered[at] = vertices[(isReversed ? size + firstPiece - 2 - at : at + 1) % size];
+      }
+      return factory.createLinearRing(ordered);
+    }
   }
 
-  private static boolean mayNest(List<Polygon> polygons) {
-    for (int outer = 0; polygons.size() > 1 && outer < polygons.size(); outer++) {
-      Polygon shell = polygons.get(outer);
-      for (int inner = 0; inner < polygons.size(); inner++) {
-        if (inner != outer
-            && shell.getEnvelopeInternal().covers(polygons.get(inner).getEnvelopeInternal())
-            && PointLocation.isInRing(
-                polygons.get(inner).getCoordinate(), shell.getCoordinates())) {
-          return true;
+  /** A ring inside an odd number of others is a hole in the innermost of those. */
+  private List<Polygon> nested(List<Ring> rings) {
+    for (Ring ring : rings) {
+      for (Ring other : rings) {
+        ring.depth += other.surrounds(ring) ? 1 : 0;
+      }
+    }
+    for (Ring ring : rings) {
+      for (Ring other : ring.depth % 2 == 0 ? List.<Ring>of() : rings) {
+        if (other.depth == ring.depth - 1 && other.surrounds(ring)) {
+          other.holes.add(ring.oriented(factory));
         }
       }
     }
-    return false;
+    List<Polygon> polygons = new ArrayList<>();
+    for (Ring ring : rings) {
+      if (ring.depth % 2 == 0) {
+        polygons.add(
+            factory.createPolygon(ring.oriented(factory), ring.holes.toArray(LinearRing[]::new)));
+      }
+    }
+    return polygons;
   }
 
   private static Coordinate vertex(double[] xy, int at) {

@@ -1,12 +1,13 @@
 package org.geoquilt.geometry;
-import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
 import org.geoquilt.geometry.IndexedShape.Side;
 
 /**
  * Distance tests in bulk, by the triangle inequality: sorts a batch of points by whether they are
- * within some distance of a shape. The shape's {@link Vicinity} decides most runs of points whole. For one thread.
+ * within some distance of a shape. The shape's {@link Vicinity} decides most runs of points whole.
+ * For one thread.
  */
 public final class DistanceRing {
   /** The points that are surely within the distance. */
@@ -25,7 +26,7 @@ public final class DistanceRing {
   // The walk in progress.
   private Vicinity vicinity;
   private double farthest;
-private Box shapeBox;
+  private Box shapeBox;
   private Box window;
 
   /**

@@ -15,7 +15,7 @@ final class EdgePredicates {
   private EdgePredicates() {}
 
   /** 1 if the point is left of the edge's direction, -1 if right, 0 if on its line. */
-  private static int orientation(double[] xy, int edge, double x, double y) {
+  static int orientation(double[] xy, int edge, double x, double y) {
     return ExactOrientation.of(xy[edge], xy[edge + 1], xy[edge + 2], xy[edge + 3], x, y);
   }
 

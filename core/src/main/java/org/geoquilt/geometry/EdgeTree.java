@@ -2,6 +2,7 @@ package org.geoquilt.geometry;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,6 +16,9 @@ final class EdgeTree {
   /** The low bits of a sort key hold a child's position among its siblings. */
   private static final long POSITION = PackedRTree.FANOUT - 1;
 
+  /** In degrees. The arcs of shorter edges stray by centimetres, so no search tells those apart. */
+  private static final double SHORT_EDGE = 0.01;
+
   final Box bounds;
 
   /** A leaf is a run of one chain, given by its coordinates and its first and last vertex. */
@@ -23,6 +27,9 @@ final class EdgeTree {
   private final int[] firsts;
   private final int[] lasts;
   private final PackedRTree tree;
+
+  /** For each node of each level, at least the length of its longest edge. Made on first use. */
+  private volatile float[][] longest;
 
   EdgeTree(List<PreparedFragment> fragments) {
     List<double[]> arrays = new ArrayList<>();
@@ -80,6 +87,44 @@ final class EdgeTree {
     Nearest nearest = new Nearest(bounds.union(other.bounds).magnitude());
     var _ = new Approach(other, 1, 0, Double.POSITIVE_INFINITY, nearest);
     return nearest.distance();
+  }
+
+  /** Returns at least the length of every edge whose box meets a window. */
+  double longestEdgeIn(Box window) {
+    longest = longest == null ? measureEdges() : longest;
+    return firsts.length == 0 ? 0 : longestUnder(tree.rootLevel(), 0, window, 0);
+  }
+
+  private double longestUnder(int level, int node, Box window, double known) {
+    if (longest[level][node] <= known || !tree.box(level, node).intersects(window)) {
+      return known;
+    } else if (level == 0 || longest[level][node] < SHORT_EDGE) {
+      return longest[level][node];
+    }
+    double greatest = known;
+    for (int child = node * PackedRTree.FANOUT; child < tree.childrenEnd(level, node); child++) {
+      greatest = longestUnder(level - 1, child, window, greatest);
+    }
+    return greatest;
+  }
+
+  private float[][] measureEdges() {
+    float[][] lengths = new float[tree.rootLevel() + 1][];
+    Arrays.setAll(lengths, level -> new float[tree.level(level).length / 4]);
+    for (int leaf = 0; leaf < firsts.length; leaf++) {
+      double[] xy = coordinates[leaf];
+      double most = 0;
+      for (int at = firsts[leaf]; at < lasts[leaf]; at += 2) {
+        most = Math.max(most, Math.abs(xy[at + 2] - xy[at]) + Math.abs(xy[at + 3] - xy[at + 1]));
+      }
+      float length = most == 0 ? 0 : Math.nextUp((float) most);
+      for (int level = 0, node = leaf;
+          level < lengths.length;
+          level++, node /= PackedRTree.FANOUT) {
+        lengths[level][node] = Math.max(lengths[level][node], length);
+      }
+    }
+    return lengths;
   }
 
   /** The loop has no branch on the data, and calls nothing that would need a checkpoint. */

@@ -1,5 +1,4 @@
 package org.geoquilt.geometry;
-import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.List;
 import net.sf.geographiclib.Geodesic;
 import net.sf.geographiclib.GeodesicMask;
 import org.geoquilt.geometry.ArcTree.Nearest;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;

@@ -14,6 +14,11 @@ final class GlobeShape implements IndexedShape {
   /** Places with a smaller gap coincide, whatever side they are on. */
   private static final double TOUCHING = 1e-12;
 
+  /**
+   * A bulge of up to this share of the distance leaves too little in doubt to seek a lesser one.
+   */
+  private static final double CLOSE = 0.002;
+
   /** A vertex takes about this much in the geometry, among the arcs and among the planar edges. */
   private static final long BYTES_PER_VERTEX = 140;
 
@@ -21,7 +26,10 @@ final class GlobeShape implements IndexedShape {
   private final PartialGiant giant;
 
   private final Box box;
+
+  /** How far any edge strays, apart from the long ones of a giant. */
   private final double bulge;
+
   private final int vertices;
   private final Supplier<GeodesicShape> makeArcs;
   private final Supplier<PreparedShape> makeFlat;
@@ -44,7 +52,7 @@ final class GlobeShape implements IndexedShape {
   GlobeShape(PartialGiant giant, Supplier<GeodesicShape> arcs) {
     this.giant = giant;
     box = giant.fragments().bounds();
-    bulge = giant.longEdges().isEmpty() ? giant.bulge() : Geodesy.UNBOUNDED;
+    bulge = giant.bulge();
     vertices = 0;
     makeArcs = arcs;
     makeFlat = giant::fragments;
@@ -69,10 +77,32 @@ final class GlobeShape implements IndexedShape {
     return flat;
   }
 
-  /** Returns a plane on which {@link #flat} stands for this shape near a box, or null. */
-  LocalPlane planeFor(Metric metric, double distance, Box around) {
-    LocalPlane plane = LocalPlane.of(metric, distance, around, bulge);
-    return plane == null || flat() == null ? null : plane;
+  /**
+   * Returns a plane on which {@link #flat} stands for this shape near a box, or null. Only the
+   * edges around there need be short.
+   */
+  LocalPlane planeFor(Metric metric, double distance, Box around, double otherBulge) {
+    if (!(bulge < Geodesy.UNBOUNDED && distance > 0) || flat() == null) {
+      return null;
+    }
+    LocalPlane plane =
+        hasLongEdges() ? null : LocalPlane.of(metric, distance, around, bulge + otherBulge);
+    if (plane != null && bulge < CLOSE * plane.near()) {
+      return plane;
+    }
+    double farthest = metric.greatestGap(distance) + 2 * (bulge + otherBulge);
+    Box near = Gauge.of(metric, around, farthest).widen(around, 2 * farthest);
+    if (!metric.suits(near)
+        || (hasLongEdges() && giant.longEdges().boxes().stream().anyMatch(near::intersects))) {
+      return null;
+    }
+    double longest = flat().edgeTree().longestEdgeIn(near);
+    double local = Math.min(bulge, Geodesy.bulge(near.widen(longest, longest), longest));
+    return LocalPlane.of(metric, distance, around, local + otherBulge);
+  }
+
+  private boolean hasLongEdges() {
+    return giant != null && !giant.longEdges().isEmpty();
   }
 
   @Override
@@ -122,10 +152,9 @@ final class GlobeShape implements IndexedShape {
   public Verdict compare(IndexedShape other, Metric metric, double distance) {
     GlobeShape theirs = (GlobeShape) other;
     Box smaller = giant == null && box.margin() < theirs.box.margin() ? box : theirs.box;
-    double bulges = bulge + theirs.bulge;
-    LocalPlane plane = LocalPlane.of(metric, distance, smaller, bulges);
+    LocalPlane plane = planeFor(metric, distance, smaller, theirs.bulge);
     Verdict verdict =
-        plane == null || flat() == null || theirs.flat() == null
+        plane == null || theirs.flat() == null
             ? Verdict.TOO_CLOSE_TO_CALL
             : plane.compare(flat(), theirs.flat());
     return verdict == Verdict.TOO_CLOSE_TO_CALL

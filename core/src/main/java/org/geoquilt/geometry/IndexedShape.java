@@ -1,8 +1,8 @@
 package org.geoquilt.geometry;
-import java.util.function.Supplier;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -23,9 +23,7 @@ public sealed interface IndexedShape permits PlanarShape, GlobeShape {
 
   /** For this metric, and on the globe for both. On the plane, null unless chains suit it. */
   static IndexedShape of(Geometry geometry, Metric metric) {
-    return metric.isGeodesic()
-        ? new GlobeShape(geometry)
-        : onPlane(PreparedShape.of(geometry));
+    return metric.isGeodesic() ? new GlobeShape(geometry) : onPlane(PreparedShape.of(geometry));
   }
 
   /** Of a whole shape; null for null. */

@@ -14,19 +14,22 @@ final class NearestLeaves {
   private final PackedRTree other;
   private final Visitor visitor;
   private final double scale;
-private double limit;
+  private double limit;
 
-  private NearestLeaves(PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
+  private NearestLeaves(
+      PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
     this.one = one;
     this.other = other;
     this.scale = scale;
-this.limit = limit;
+    this.limit = limit;
     this.visitor = visitor;
   }
 
   /** Differences in x are multiplied by the scale. */
-static void search(PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
-    new NearestLeaves(one, other, scale, limit, visitor).visit(one.rootLevel(), 0, other.rootLevel(), 0);
+  static void search(
+      PackedRTree one, PackedRTree other, double scale, double limit, Visitor visitor) {
+    new NearestLeaves(one, other, scale, limit, visitor)
+        .visit(one.rootLevel(), 0, other.rootLevel(), 0);
   }
 
   /** Opens the larger of two nodes. */

@@ -1,6 +1,7 @@
 package org.geoquilt.geometry;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -11,13 +12,14 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Lineal;
+import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Polygonal;
 
 /**
- * The lines or rings of a shape without repeated vertices, from which {@link Crossings} are found.
- * An outline of a giant area has only its edges in a window, and speaks for it there. For one
- * thread.
+ * The lines or rings of a shape without repeated vertices, from which {@link Contacts} and {@link
+ * Crossings} are found. An outline of a giant area has only its edges in a window, and speaks for
+ * it there.
  */
 public final class Outline {
   /** The <em>clearance</em> is this share of the coordinates, far more than their rounding. */
@@ -45,7 +47,9 @@ public final class Outline {
   /** Edges and vertices that are farther apart than this keep clear of each other. */
   final double clearance;
 
-  private Boolean isSimple;
+  // These are found on first use. Threads may race to do so, with equal results.
+  private volatile Boolean isSimple;
+  private volatile Set<Coordinate> oddEnds;
 
   private Outline(Fragment chains, Box box, PreparedShape giant, GeometryFactory factory) {
     this.chains = new PreparedFragment(chains, box);
@@ -64,6 +68,7 @@ public final class Outline {
         shape instanceof LineString
             || (shape instanceof Polygon polygon && polygon.getNumInteriorRing() == 0);
     if (!(shape instanceof Lineal || shape instanceof Polygonal)
+        || shape.getSRID() != shape.getFactory().getSRID()
         || !suits(Box.of(shape))
         || !(isOneChain || EdgeChains.suit(shape))) {
       return null;
@@ -97,6 +102,12 @@ public final class Outline {
   public Box window() {
     double margin = 4 * clearance;
     return chains.box.widen(margin, margin);
+  }
+
+  /** Returns the same for a point. */
+  public static Box window(double x, double y) {
+    Box point = new Box(x, y, x, y);
+    return point.widen(4 * CLEARANCE * point.magnitude(), 4 * CLEARANCE * point.magnitude());
   }
 
   /**
@@ -165,7 +176,7 @@ public final class Outline {
     return factory.getSRID();
   }
 
-  boolean isArea() {
+  public boolean isArea() {
     return chains.isArea;
   }
 
@@ -174,11 +185,47 @@ public final class Outline {
     return giant != null;
   }
 
-  /** Whether this is an area with the point inside. The point must keep clear of the edges. */
+  /** Whether this is an area with the point inside. A point on an edge counts as nudged. */
   boolean holds(double x, double y) {
     return isArea()
         && chains.box.contains(x, y)
         && (giant == null ? chains.isInside(x, y) : giant.holds(x, y));
+  }
+
+  boolean isOnChains(double x, double y) {
+    return chains.box.contains(x, y)
+        && chains.anyEdge(new Box(x, y, x, y), edge -> EdgePredicates.holds(chains.xy, edge, x, y));
+  }
+
+  /** Locates a point of the chains. The boundary of lines is where an odd number of them end. */
+  int placeOnChains(double x, double y) {
+    return isArea() || oddEnds().contains(new Coordinate(x + 0.0, y + 0.0))
+        ? Location.BOUNDARY
+        : Location.INTERIOR;
+  }
+
+  private Set<Coordinate> oddEnds() {
+    Set<Coordinate> ends = oddEnds;
+    if (ends == null) {
+      ends = new HashSet<>(4);
+      int start = 0;
+      for (int end : chains.chainEnds()) {
+        for (int at : new int[] {start, 2 * end - 2}) {
+          Coordinate place = new Coordinate(chains.xy[at], chains.xy[at + 1]);
+          if (!ends.remove(place)) {
+            ends.add(place);
+          }
+        }
+        start = 2 * end;
+      }
+      oddEnds = ends;
+    }
+    return ends;
+  }
+
+  /** About what it takes of the heap, once it has been used. */
+  public long heapBytes() {
+    return 512 + 12L * chains.xy.length + (isArea() ? 0 : 160L * chains.chainEnds().length);
   }
 
   /** Whether a chain, given by the offsets of its first and last x, ends where it begins. */

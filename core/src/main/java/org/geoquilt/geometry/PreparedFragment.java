@@ -134,13 +134,24 @@ public final class PreparedFragment {
   }
 
   boolean crosses(PreparedFragment other) {
+    return anyPair(other, 0, (edge, theirs) -> EdgePredicates.meet(xy, edge, other.xy, theirs));
+  }
+
+  /** A test of an edge of one fragment and an edge of another. */
+  interface EdgePairTest {
+    boolean test(int edge, int otherEdge);
+  }
+
+  /** Whether any two edges whose boxes are within a margin of each other pass the test. */
+  boolean anyPair(PreparedFragment other, double margin, EdgePairTest test) {
     Box[] mine = blocks();
     Box[] theirs = other.blocks();
     for (int block = 0; block < mine.length; block++) {
-      if (mine[block].intersects(other.box)) {
+      Box around = margin == 0 ? mine[block] : mine[block].widen(margin, margin);
+      if (around.intersects(other.box)) {
         for (int otherBlock = 0; otherBlock < theirs.length; otherBlock++) {
-          if (mine[block].intersects(theirs[otherBlock])
-              && crosses(block, other, otherBlock, theirs[otherBlock])) {
+          if (around.intersects(theirs[otherBlock])
+              && anyPair(block, around, other, otherBlock, margin, test)) {
             return true;
           }
         }
@@ -149,19 +160,40 @@ public final class PreparedFragment {
     return false;
   }
 
-  private boolean crosses(int block, PreparedFragment other, int otherBlock, Box otherBounds) {
-    for (int i = block * BLOCK_EDGES; i < blockEnd(block); i++) {
-      if (EdgePredicates.near(xy, edges[i], otherBounds)) {
-        Box edgeBox = EdgePredicates.box(xy, edges[i]);
-        for (int j = otherBlock * BLOCK_EDGES; j < other.blockEnd(otherBlock); j++) {
-          if (EdgePredicates.near(other.xy, other.edges[j], edgeBox)
-              && EdgePredicates.meet(xy, edges[i], other.xy, other.edges[j])) {
-            return true;
-          }
+  private boolean anyPair(
+      int block,
+      Box around,
+      PreparedFragment other,
+      int otherBlock,
+      double margin,
+      EdgePairTest test) {
+    int theirs = other.edgesNear(otherBlock, around);
+    Box otherBounds = other.blocks()[otherBlock];
+    int mine =
+        theirs == 0
+            ? 0
+            : edgesNear(block, margin == 0 ? otherBounds : otherBounds.widen(margin, margin));
+    for (; mine != 0; mine &= mine - 1) {
+      int edge = edges[block * BLOCK_EDGES + Integer.numberOfTrailingZeros(mine)];
+      Box edgeBox = EdgePredicates.box(xy, edge);
+      Box near = margin == 0 ? edgeBox : edgeBox.widen(margin, margin);
+      for (int left = theirs; left != 0; left &= left - 1) {
+        int otherEdge = other.edges[otherBlock * BLOCK_EDGES + Integer.numberOfTrailingZeros(left)];
+        if (EdgePredicates.near(other.xy, otherEdge, near) && test.test(edge, otherEdge)) {
+          return true;
         }
       }
     }
     return false;
+  }
+
+  /** Returns a bit for each edge of a block whose box meets the window. */
+  private int edgesNear(int block, Box window) {
+    int bits = 0;
+    for (int i = blockEnd(block) - 1; i >= block * BLOCK_EDGES; i--) {
+      bits = bits << 1 | (EdgePredicates.near(xy, edges[i], window) ? 1 : 0);
+    }
+    return bits;
   }
 
   private int blockEnd(int block) {
@@ -173,11 +205,11 @@ public final class PreparedFragment {
     if (boxes == null) {
       boxes = new Box[Math.ceilDiv(edges.length, BLOCK_EDGES)];
       for (int block = 0; block < boxes.length; block++) {
-        boxes[block] = Box.ofVertices(xy, edges[block * BLOCK_EDGES], edges[blockEnd(block) - 1] + 2);
+        boxes[block] =
+            Box.ofVertices(xy, edges[block * BLOCK_EDGES], edges[blockEnd(block) - 1] + 2);
       }
       blocks = boxes;
     }
     return boxes;
   }
-
-  }
+}

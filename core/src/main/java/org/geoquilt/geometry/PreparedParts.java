@@ -14,7 +14,6 @@ import org.locationtech.jts.geom.Puntal;
 public final class PreparedParts {
   private final PreparedShape parts;
   private final Box box;
-  
 
   /**
    * Prepares a shape that is not empty.
@@ -49,5 +48,4 @@ public final class PreparedParts {
   public double distanceApart(PreparedParts other) {
     return parts.edgeTree().distanceApart(other.parts.edgeTree());
   }
-
-  }
+}

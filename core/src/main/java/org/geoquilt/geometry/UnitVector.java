@@ -1,6 +1,6 @@
 package org.geoquilt.geometry;
-import net.sf.geographiclib.Geodesic;
 
+import net.sf.geographiclib.Geodesic;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 

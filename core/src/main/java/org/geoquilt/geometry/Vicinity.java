@@ -41,7 +41,7 @@ public final class Vicinity {
     double farthest = metric.greatestGap(distance);
     error = 2 * metric.error(farthest + around.margin(), around.union(shapeBox));
     LocalPlane plane =
-        shape instanceof GlobeShape globe ? globe.planeFor(metric, distance, around) : null;
+        shape instanceof GlobeShape globe ? globe.planeFor(metric, distance, around, 0) : null;
     if (plane != null) {
       flat = ((GlobeShape) shape).flat();
       gauge = new Gauge(plane.scale(), plane.scale(), Double.POSITIVE_INFINITY, error);

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
+import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -36,9 +38,22 @@ class CrossingsTest {
         if (crossings != null) {
           check(crossings, first, second, true);
         }
+        if (one != null && other != null) {
+          checkMatrix(Contacts.matrix(one, other), first, second, crossings != null);
+          checkMatrix(Contacts.matrix(one, one), first, first, false);
+        }
+        if (one != null && one.isArea() && !second.isEmpty()) {
+          Coordinate at = second.getCoordinate();
+          if (Double.isFinite(at.x + at.y)) {
+            Geometry point = first.getFactory().createPoint(at);
+            checkMatrix(Contacts.matrix(at.x, at.y, one), point, first, false);
+          }
+        }
       }
     }
-    assertThat(List.of("Polygon", "MultiPolygon", "LineString", "MultiLineString", "MultiPoint"))
+    assertThat(
+            List.of(
+                "Polygon", "MultiPolygon", "LineString", "MultiLineString", "MultiPoint", "hole"))
         .allMatch(kind -> seen.count(kind) > 20, seen.toString());
   }
 
@@ -60,6 +75,10 @@ class CrossingsTest {
               crossings(
                   own, PreparedShape.of(Fragmenter.cut(EdgeChains.of(area), 4), Box.of(area)));
           assertThat(cut == null).isEqualTo(whole == null);
+          PreparedShape pieces =
+              PreparedShape.of(Fragmenter.cut(EdgeChains.of(area), 4), Box.of(area));
+          Outline near = Outline.of(pieces, own.window(), own.factory);
+          checkMatrix(near == null ? null : Contacts.matrix(own, near), small, area, cut != null);
           if (cut != null) {
             check(cut, small, area, false);
             assertThat(CrossingOverlay.intersection(cut))
@@ -116,22 +135,33 @@ class CrossingsTest {
     return AffineTransformation.translationInstance(shift, shift / 3).transform(shape);
   }
 
+  /** Shapes in general position must have a matrix. */
+  private void checkMatrix(
+      IntersectionMatrix found, Geometry first, Geometry second, boolean isDue) {
+    if (found != null || isDue) {
+      assertThat(found)
+          .as("%s and %s", first, second)
+          .hasToString(
+              Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second)).toString());
+    }
+  }
+
   private void check(Crossings crossings, Geometry first, Geometry second, boolean areWhole) {
-    assertThat(crossings.matrix())
-        .as("%s and %s", first, second)
-        .hasToString(
-            Arrangement.relate(new IndexedEdges(first), new IndexedEdges(second)).toString());
-    for (int operation : new int[] {OverlayNG.INTERSECTION, OverlayNG.DIFFERENCE}) {
+    for (int operation :
+        new int[] {OverlayNG.INTERSECTION, OverlayNG.DIFFERENCE, OverlayNG.UNION}) {
       Geometry found =
-          operation == OverlayNG.INTERSECTION
-              ? CrossingOverlay.intersection(crossings)
-              : CrossingOverlay.difference(crossings);
+          switch (operation) {
+            case OverlayNG.INTERSECTION -> CrossingOverlay.intersection(crossings);
+            case OverlayNG.DIFFERENCE -> CrossingOverlay.difference(crossings);
+            default -> CrossingOverlay.union(crossings);
+          };
       if (found != null) {
         Geometry expected = OverlayNGRobust.overlay(first, second, operation);
         boolean inOrder = areWhole && found.getDimension() > 0;
         assertThat(inOrder ? found : found.norm())
             .as("operation %d on %s and %s", operation, first, second)
             .isEqualTo(inOrder ? expected : expected.norm());
+        seen.add(found instanceof Polygon area && area.getNumInteriorRing() > 0 ? "hole" : "other");
         seen.add(found.isEmpty() ? "empty" : found.getGeometryType());
       }
     }

@@ -322,7 +322,8 @@ final class ProbeDispatcher {
   private Iterator<CandidatePairs> searchStored(StoredColumn shapes, Vector distances) {
     WindowRegion window =
         context.takesFastPath(true)
-            ? WindowRegion.of(edge, side.get(), shapes.table.derived(shapes.segment), context::checkpoint)
+            ? WindowRegion.of(
+                edge, side.get(), shapes.table.derived(shapes.segment), context::checkpoint)
             : null;
     if (window == null) {
       return search(shapes, distances);

@@ -1,11 +1,13 @@
 package org.geoquilt.scan;
 
+import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
@@ -14,8 +16,11 @@ import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
+import org.geoquilt.geometry.Outline;
+import org.geoquilt.geometry.OutlinedShape;
 import org.geoquilt.geometry.PartialGiant.LongEdges;
 import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.runtime.Checkpoint;
@@ -27,8 +32,10 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   /** Shapes smaller than this are as quick to read again as to look up. */
   private static final int LEAST_BYTES_TO_KEEP = 512;
 
-  /** In degrees. A shape whose box bounds its bulge so closely is not read to find a better bound. */
-  private static final double NEGLIGIBLE_BULGE = 1e-5;
+  /**
+   * In degrees. A shape whose box bounds its bulge so closely is not read to find a better bound.
+   */
+  private static final double NEGLIGIBLE_BULGE = 1e-4;
 
   /** Of a giant, as much as the segment holds. Null for a collection. */
   public PreparedShape shape(int row, Box box) {
@@ -70,6 +77,29 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   }
 
   private record OnGlobe(int row) {}
+
+  /**
+   * Returns a row that is no giant unread, or null unless it has an outline that is worth keeping.
+   */
+  OutlinedShape outlined(int row) {
+    Outline outline =
+        segment.form(row) != SpatialForm.ORDINARY || segment.shapeBytes(row) < LEAST_BYTES_TO_KEEP
+            ? null
+            : cache.value(segment, new Outlined(row), () -> outline(row), Outline::heapBytes);
+    return outline == null
+        ? null
+        : new OutlinedShape(outline, Suppliers.memoize(() -> geometry(row)));
+  }
+
+  private Outline outline(int row) {
+    Geometry shape = geometry(row);
+    return shape.getNumPoints() <= Presence.ORDINARY_VERTICES
+            && Dimensions.of(shape) == Dimensions.XY
+        ? Outline.of(shape)
+        : null;
+  }
+
+  private record Outlined(int row) {}
 
   private Geometry geometry(int row) {
     return (Geometry) segment.read(segment.tiledColumn(), new int[] {row}).get(0);
@@ -123,16 +153,26 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
       Checkpoint.poll();
       Box box = SegmentIndex.box(segment, row);
       if (segment.form(row) == SpatialForm.ORDINARY) {
-        double rough = Geodesy.bulge(box, box.margin());
-        boolean suffices = rough < NEGLIGIBLE_BULGE && !mayLeaveItsBox(segment, row);
-        greatest = Math.max(greatest, suffices ? rough : Geodesy.bulge(geometry(row)));
+        int own = row;
+        greatest = Math.max(greatest, bulge(row, box, () -> geometry(own)));
       }
     }
     return greatest;
   }
 
+  /**
+   * Returns at least the {@link Geodesy#bulge} of a row with a place. A small shape is not read,
+   * since no edge is longer than its box.
+   */
+  public double bulge(int row, Box box, Supplier<Geometry> whole) {
+    double rough = Geodesy.bulge(box, box.margin());
+    return rough < NEGLIGIBLE_BULGE && Metric.SPHERE.suits(box) && !mayLeaveItsBox(segment, row)
+        ? rough
+        : Geodesy.bulge(whole.get());
+  }
+
   /** Otherwise no edge is longer than the shape's box, which bounds its bulge. */
-  public static boolean mayLeaveItsBox(Segment segment, int row) {
+  private static boolean mayLeaveItsBox(Segment segment, int row) {
     return switch (segment.form(row)) {
       case PLACELESS, POINT -> false;
       case ORDINARY -> EdgeChains.mayHaveHoles(segment.wkb(row));

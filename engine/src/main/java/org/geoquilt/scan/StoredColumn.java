@@ -283,12 +283,14 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
     } else if (column == Scan.ROW_ID) {
       return loadRowIds();
     }
-    return hasShapes() ? loadShapes(row -> table.whole(segment, row)) : segment.read(column, rows);
+    return hasShapes()
+        ? loadShapes(row -> isLarge(row) ? table.whole(segment, row) : null)
+        : segment.read(column, rows);
   }
 
   @Override
-  public Vector withGiantsDeferred() {
-    return hasShapes() ? loadShapes(row -> table.deferred(segment, row)) : this;
+  public Vector withShapesDeferred() {
+    return hasShapes() ? loadShapes(this::deferred) : this;
   }
 
   /**
@@ -385,29 +387,37 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
     return new LongVector(ids, nulls);
   }
 
-  private boolean isGiant(int row) {
-    return segment.form(row) == SpatialForm.GIANT;
+  /**
+   * A large shape that could not be cut into fragments is the same object in every batch, as a
+   * giant is, so that functions keep its index.
+   */
+  private boolean isLarge(int row) {
+    return segment.form(row) == SpatialForm.GIANT || segment.shapeBytes(row) > LARGE_SHAPE_BYTES;
+  }
+
+  private Object deferred(int row) {
+    if (segment.form(row) == SpatialForm.GIANT) {
+      return table.deferred(segment, row);
+    }
+    return isLarge(row) ? table.whole(segment, row) : table.derived(segment).outlined(row);
   }
 
   /**
-   * Decodes each shape once, however often a join has repeated it. A large shape that could not be
-   * cut into fragments is the same object in every batch, as a giant is, so that functions keep its
-   * index.
+   * Decodes each shape once, however often a join has repeated it.
+   *
+   * @param known gives what stands for a row, or null if it is to be decoded
    */
-  private Vector loadShapes(IntFunction<Object> giant) {
+  private Vector loadShapes(IntFunction<Object> known) {
     DistinctRows distinct = DistinctRows.of(rows);
-    int[] ordinary = distinct.values().clone();
-    IntArrayList giants = new IntArrayList();
-    for (int i = 0; i < ordinary.length; i++) {
-      if (isGiant(ordinary[i]) || segment.shapeBytes(ordinary[i]) > LARGE_SHAPE_BYTES) {
-        giants.add(i);
-        ordinary[i] = -1;
-      }
+    int[] unknown = distinct.values().clone();
+    Object[] standIns = new Object[unknown.length];
+    for (int i = 0; i < unknown.length; i++) {
+      standIns[i] = known.apply(unknown[i]);
+      unknown[i] = standIns[i] == null ? unknown[i] : -1;
     }
-    Object[] shapes = ((ObjectVector) segment.read(column, ordinary).flat()).values();
-    for (int i : giants.toIntArray()) {
-      int row = distinct.values()[i];
-      shapes[i] = isGiant(row) ? giant.apply(row) : table.whole(segment, row);
+    Object[] shapes = ((ObjectVector) segment.read(column, unknown).flat()).values();
+    for (int i = 0; i < shapes.length; i++) {
+      shapes[i] = standIns[i] == null ? shapes[i] : standIns[i];
     }
     return new DictionaryVector(new ObjectVector(shapes), distinct.positions());
   }

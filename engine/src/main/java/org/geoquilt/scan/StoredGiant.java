@@ -72,6 +72,11 @@ final class StoredGiant implements GiantShape {
     return header().isFlat;
   }
 
+  @Override
+  public int srid() {
+    return header().srid;
+  }
+
   private Header header() {
     if (header == null) {
       header = table.giant(segment, row, Header.class, this::readHeader, _ -> 32);

@@ -138,8 +138,6 @@ public final class StoredTable {
     return IndexedShape.of(whole(column, home, rowId), metric);
   }
 
-  
-
   /** The edges of all the fragments of a giant that are held here, as arcs. */
   public List<GeodesicShape> arcs(long home, long rowId, Box box) {
     List<GeodesicShape> arcs = new ArrayList<>();

@@ -82,6 +82,15 @@ public final class Times {
             .getTotalSeconds();
   }
 
+  /** Whether a zone's offset stays the same for so many microseconds from an instant on. */
+  static boolean keepsOffset(long instant, long micros, ZoneId zone) {
+    ZoneRules rules = ZoneHistory.rulesAt(instant, zone);
+    long second = Math.floorDiv(instant, MICROS_PER_SECOND);
+    ZoneOffsetTransition next = rules.nextTransition(Instant.ofEpochSecond(second));
+    return (next == null || next.toEpochSecond() > second + micros / MICROS_PER_SECOND)
+        && rules.equals(ZoneHistory.rulesAt(instant + micros, zone));
+  }
+
   /** A zone by its name in the time zone database, or by a common abbreviation, in any case. */
   public static ZoneId zone(String name) {
     return switch (name.toUpperCase(Locale.ROOT)) {

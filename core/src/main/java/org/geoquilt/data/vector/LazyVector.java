@@ -45,8 +45,8 @@ public abstract non-sealed class LazyVector implements Vector {
     return OptionalInt.empty();
   }
 
-  /** The values, but with a {@code GiantShape} in place of any shape that is dear to fetch. */
-  public Vector withGiantsDeferred() {
+  /** The values, but with a {@code DeferredShape} in place of any that is dear to read. */
+  public Vector withShapesDeferred() {
     return this;
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.data.vector;
 
+import java.util.function.LongUnaryOperator;
+
 /**
  * Booleans, integers, dates and timestamps.
  *
@@ -47,5 +49,14 @@ public record LongVector(long[] values, boolean[] nulls) implements Vector {
     }
     return new LongVector(
         taken, padded || nulls != null ? RowNumbers.takeNulls(nulls, rows) : null);
+  }
+
+  /** Applies a function to each value that is not NULL. */
+  public LongVector map(LongUnaryOperator function) {
+    long[] results = new long[values.length];
+    for (int row = 0; row < results.length; row++) {
+      results[row] = nulls != null && nulls[row] ? 0 : function.applyAsLong(values[row]);
+    }
+    return new LongVector(results, nulls);
   }
 }

@@ -9,7 +9,7 @@ import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.geometry.DeferredShape;
 import org.locationtech.jts.geom.Geometry;
 
 /** One row's arguments to a function. The accessors with a fallback are for optional ones. */
@@ -79,7 +79,7 @@ public record Arguments(List<Type> types, Object[] values) {
   public List<Geometry> shapes() {
     return Arrays.stream(values)
         .flatMap(value -> value instanceof List<?> array ? array.stream() : Stream.of(value))
-        .map(value -> value instanceof GiantShape giant ? giant.whole() : value)
+        .map(value -> value instanceof DeferredShape shape ? shape.whole() : value)
         .filter(Geometry.class::isInstance)
         .map(Geometry.class::cast)
         .toList();

@@ -166,7 +166,8 @@ final class DistanceSearch {
 
   private Verdict decide(int probe, Neighbour neighbour) {
     double distance = probes.distance(probe);
-    Verdict byBox = places.isShape(probe) ? decideByBox(probe, neighbour) : Verdict.TOO_CLOSE_TO_CALL;
+    Verdict byBox =
+        places.isShape(probe) ? decideByBox(probe, neighbour) : Verdict.TOO_CLOSE_TO_CALL;
     IndexedShape shape = byBox == Verdict.TOO_CLOSE_TO_CALL ? neighbour.shape() : null;
     if (shape == null || (places.isShape(probe) && places.shape(probe) == null)) {
       return byBox;

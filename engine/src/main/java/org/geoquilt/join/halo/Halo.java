@@ -118,8 +118,7 @@ final class Halo {
   private Neighbour ordinary(Geometry shape) {
     double bulge = metric.isGeodesic() ? Geodesy.bulge(shape) : 0;
     return new Neighbour(
-        Box.of(shape).widen(bulge, bulge),
-        metric, () -> shape, by -> IndexedShape.of(shape, by));
+        Box.of(shape).widen(bulge, bulge), metric, () -> shape, by -> IndexedShape.of(shape, by));
   }
 
   private static long[] longs(Batch rows, int column) {

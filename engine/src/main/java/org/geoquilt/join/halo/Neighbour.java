@@ -1,10 +1,10 @@
 package org.geoquilt.join.halo;
-import java.util.function.Function;
-import org.geoquilt.geometry.Metric;
 
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.IndexedShape;
+import org.geoquilt.geometry.Metric;
 import org.locationtech.jts.geom.Geometry;
 
 /** The shape of one row of a side, which is read and indexed only when that is needed. */

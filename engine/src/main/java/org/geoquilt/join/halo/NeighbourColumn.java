@@ -1,6 +1,4 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.runtime.Checkpoint;
-import org.geoquilt.geometry.IndexedShape;
 
 import java.util.IdentityHashMap;
 import java.util.Set;
@@ -9,7 +7,9 @@ import org.geoquilt.data.vector.MeasurableShapes;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
+import org.geoquilt.runtime.Checkpoint;
 import org.locationtech.jts.geom.Geometry;
 
 /**

@@ -1,5 +1,4 @@
 package org.geoquilt.join.halo;
-import org.geoquilt.plan.PlanBuilder;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,6 +17,7 @@ import org.geoquilt.geometry.PartialGiant;
 import org.geoquilt.geometry.PartialGiant.LongEdges;
 import org.geoquilt.geometry.PreparedFragment;
 import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.TableSegments.Split;
@@ -100,13 +100,13 @@ final class PartialGiants {
               partial,
               this::whole,
               () -> partial ? index() : wholeIndex(metric),
-this::wholeIndex);
+              this::wholeIndex);
       byNeighbour.put(neighbour, this);
       for (Split split : table.view.rows()) {
         int row = SegmentIndex.find(split.segment(), home, id);
         if (row >= 0) {
           held = table.shape(split.segment(), row, box);
-held.fragments().forEach(this::add);
+          held.fragments().forEach(this::add);
           break;
         }
       }
@@ -131,7 +131,9 @@ held.fragments().forEach(this::add);
       PreparedShape others = new PreparedShape(List.copyOf(pulled));
       return IndexedShape.onGlobe(
           giant,
-          () -> PlanBuilder.concat(table.arcs(home, id, box), List.of(GeodesicShape.ofEdges(others))));
+          () ->
+              PlanBuilder.concat(
+                  table.arcs(home, id, box), List.of(GeodesicShape.ofEdges(others))));
     }
 
     private IndexedShape wholeIndex(Metric by) {

@@ -14,7 +14,6 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.SridCheck;
-import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.locationtech.jts.geom.Geometry;
@@ -58,14 +57,10 @@ public final class Places {
       return bulge;
     }
 
-    /** No edge is longer than the box, which for a small stored shape may be bound enough. */
     private double measureBulge() {
-      double rough = Geodesy.bulge(box, box.margin());
-      boolean suffices =
-          rough < box.margin() / 100
-              && stored != null
-              && !DerivedData.mayLeaveItsBox(stored.segment, stored.rows[row]);
-      return suffices ? rough : Geodesy.bulge(decoded(row));
+      return stored == null
+          ? Geodesy.bulge(decoded(row))
+          : stored.table.derived(stored.segment).bulge(stored.rows[row], box, () -> decoded(row));
     }
   }
 

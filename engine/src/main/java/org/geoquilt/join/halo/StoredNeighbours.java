@@ -177,7 +177,8 @@ final class StoredNeighbours implements Neighbours {
     }
     return new Neighbour(
         box.margin() == 0 ? box : box.widen(bulge, bulge),
-        metric, () -> (Geometry) side.geometries().geometry(new int[] {row}).get(0),
+        metric,
+        () -> (Geometry) side.geometries().geometry(new int[] {row}).get(0),
         by -> side.scan().table.indexed(segment, row, by));
   }
 

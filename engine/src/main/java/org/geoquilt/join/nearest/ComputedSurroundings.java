@@ -114,7 +114,8 @@ final class ComputedSurroundings implements Surroundings {
     public Neighbour get(int row) {
       return new Neighbour(
           shapes.bulgingBox(row),
-          metric, () -> (Geometry) shapes.geometry(new int[] {row}).get(0),
+          metric,
+          () -> (Geometry) shapes.geometry(new int[] {row}).get(0),
           _ -> shapes.indexed(row, metric));
     }
 

@@ -263,11 +263,10 @@ final class Ranking {
 
     private Batch joined(int[] ofBatch, int[] pairs) {
       Neighbour[] nearest = new Neighbour[pairs.length];
-      Measured measured =
-          new Measured(metric, places, ofBatch, new double[pairs.length]);
-for (int i = 0; i < pairs.length; i++) {
+      Measured measured = new Measured(metric, places, ofBatch, new double[pairs.length]);
+      for (int i = 0; i < pairs.length; i++) {
         nearest[i] = shapes[right[pairs[i]]];
-        
+
         measured.distances()[i] = unrounded[pairs[i]];
       }
       Batch theirs = outputs.take(RowNumbers.take(right, pairs));

@@ -51,7 +51,8 @@ final class WindowFilter implements RowFilter {
         || !join.isLocalForPoints(scan.segment)) {
       return null;
     }
-    WindowRegion region = WindowRegion.of(join.plan, join.side(), scan.table.derived(scan.segment), checkpoint);
+    WindowRegion region =
+        WindowRegion.of(join.plan, join.side(), scan.table.derived(scan.segment), checkpoint);
     return region == null ? null : new WindowFilter(scan, region);
   }
 

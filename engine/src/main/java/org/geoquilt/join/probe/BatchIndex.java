@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -87,7 +88,7 @@ public final class BatchIndex implements GeometryIndex {
       double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
       double bulge = 0;
       if (expansion.needsGeometry() && !boxes[row].isEmpty()) {
-        bulge = Geodesy.bulge(decoded(row));
+        bulge = bulge(row);
         bulges[row] = bulge;
       }
       reaches[row] = expansion.of(boxes[row], bulge, by);
@@ -131,6 +132,14 @@ public final class BatchIndex implements GeometryIndex {
       large.set(row);
     }
     return SegmentIndex.box(stored.segment, stored.rows[row]);
+  }
+
+  private double bulge(int row) {
+    if (stored == null) {
+      return Geodesy.bulge(decoded(row));
+    }
+    Supplier<Geometry> whole = () -> (Geometry) geometry(new int[] {row}).get(0);
+    return stored.table.derived(stored.segment).bulge(stored.rows[row], boxes[row], whole);
   }
 
   private static int[] inCurveOrder(Box[] boxes) {
@@ -220,6 +229,11 @@ public final class BatchIndex implements GeometryIndex {
   }
 
   @Override
+  public Box box(int row) {
+    return stored != null ? boxes[row] : Box.of(decoded(row));
+  }
+
+  @Override
   public boolean mayReach(int row, Box box) {
     if (expansion.reach() == Reach.INTERSECTION && !large.get(row)) {
       return true;
@@ -273,11 +287,11 @@ public final class BatchIndex implements GeometryIndex {
     if (indexed[row] == null && metric.suits(boxes[row])) {
       if (!metric.isGeodesic()) {
         indexed[row] = IndexedShape.onPlane(shape(row));
+      } else if (stored != null
+          && stored.segment.srids().stream().allMatch(Geometries::canBeGeography)) {
+        indexed[row] = stored.table.indexed(stored.segment, stored.rows[row], metric);
       } else if (Geometries.canBeGeography(decoded(row).getSRID())) {
-        indexed[row] =
-            storedForm(row) == SpatialForm.ORDINARY
-                ? stored.table.indexed(stored.segment, stored.rows[row], metric)
-                : IndexedShape.of(decoded(row), metric);
+        indexed[row] = IndexedShape.of(decoded(row), metric);
       }
     }
     return indexed[row];

@@ -11,6 +11,7 @@ import java.util.function.ObjIntConsumer;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.DistanceRing;
 import org.geoquilt.geometry.EdgeDistance;
 import org.geoquilt.geometry.IndexedShape;
@@ -48,7 +49,11 @@ final class CandidateFilter {
   boolean addShapes(GeometryIndex probeIndex, int probe, int row, PreparedShape rowShape) {
     PreparedShape probeShape = rowShape == null ? null : probeIndex.shape(probe);
     PairList list = candidates;
-    if (probeShape != null && refinement.needsIntersection()) {
+    Box probeReach = reachOfBox(probeIndex, probe);
+    Box box = probeReach == null ? null : side.geometries().box(row);
+    if (box != null && !box.hasNaN()) {
+      list = !box.isEmpty() && probeReach.intersects(box) ? trueHits : null;
+    } else if (probeShape != null && refinement.needsIntersection()) {
       list = !probeShape.meets(rowShape) ? null : refinement.isIntersects() ? trueHits : candidates;
     } else if (probeShape != null) {
       GeometryIndex geometries = side.geometries();
@@ -66,6 +71,12 @@ final class CandidateFilter {
       list.add(probe, row);
     }
     return trueHits.equals(list);
+  }
+
+  /** Returns what a box must meet to overlap a row's, or null if that does not settle the pair. */
+  private Box reachOfBox(GeometryIndex shapes, int row) {
+    Box box = refinement.isOverlapOfBoxes() ? shapes.box(row) : null;
+    return box == null ? null : box.reachInSinglePrecision();
   }
 
   /** Null for a pair that is ruled out. */
@@ -96,7 +107,11 @@ final class CandidateFilter {
     found.clear();
     PreparedShape shape = refinement.needsIntersection() ? shapes.shape(row) : null;
     PairList list = candidates;
-    if (shape != null) {
+    Box reach = reachOfBox(shapes, row);
+    if (reach != null) {
+      points.findIn(reach, found);
+      list = trueHits;
+    } else if (shape != null) {
       Where where = refinement.wherePointMustBeInArea(pointsProbe);
       boolean settles = where != null && (where == Where.ANYWHERE || shape.isArea());
       points.findIn(shape, settles ? where : Where.ANYWHERE, found);

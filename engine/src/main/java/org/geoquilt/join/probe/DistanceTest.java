@@ -1,5 +1,4 @@
 package org.geoquilt.join.probe;
-import org.geoquilt.geometry.Vicinity;
 
 import java.util.List;
 import org.geoquilt.data.type.Type;
@@ -11,6 +10,7 @@ import org.geoquilt.geometry.EdgeDistance.Verdict;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PointTree;
+import org.geoquilt.geometry.Vicinity;
 import org.geoquilt.plan.SpatialPredicate;
 
 /**

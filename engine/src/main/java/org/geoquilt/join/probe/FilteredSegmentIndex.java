@@ -92,6 +92,11 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   }
 
   @Override
+  public Box box(int row) {
+    return reach(row);
+  }
+
+  @Override
   public boolean mayReach(int row, Box box) {
     return reach == Reach.BOXES || form(row) != SpatialForm.GIANT || shape(row).mayTouch(box);
   }

@@ -39,6 +39,11 @@ public interface GeometryIndex {
   /** GIANT only for a shape of which this node may hold just some fragments. */
   SpatialForm form(int row);
 
+  /** Returns the row's own box, as {@code &&} reads it; null if only the operator can tell. */
+  default Box box(int row) {
+    return null;
+  }
+
   /** Null for a collection. */
   PreparedShape shape(int row);
 

@@ -41,6 +41,11 @@ public final class Refinement {
     return predicate.reach() == Reach.INTERSECTION;
   }
 
+  /** Whether the predicate is {@code &&} on the plane. */
+  boolean isOverlapOfBoxes() {
+    return predicate.reach() == Reach.BOXES;
+  }
+
   boolean isPlanarDistance() {
     return predicate.reach() == Reach.PLANAR;
   }

@@ -1,5 +1,4 @@
 package org.geoquilt.join.probe;
-import org.geoquilt.scan.DerivedData;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.geoquilt.geometry.Box;
@@ -10,6 +9,7 @@ import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
@@ -77,7 +77,8 @@ public sealed interface WindowRegion {
   }
 
   /** Returns null unless the side is one shape, with which the segment's rows can be compared. */
-  static WindowRegion of(JoinEdge edge, LookupSource side, DerivedData probes, Runnable checkpoint) {
+  static WindowRegion of(
+      JoinEdge edge, LookupSource side, DerivedData probes, Runnable checkpoint) {
     if (!(edge.side() instanceof JoinSide.BroadcastSide)
         || edge.probe().distance() != null
         || !side.pages().equals(SidePages.NONE)
@@ -91,10 +92,10 @@ public sealed interface WindowRegion {
     return switch (edge.predicate().reach()) {
       case INTERSECTION ->
           ofArea(shape, window.shape(0), side.refinement().wherePointMustBeInArea(true));
-      case BOXES ->
-          Double.isFinite(Box.of(shape).margin())
-              ? new Rectangle(Box.of(shape).inSinglePrecision(), true)
-              : null;
+      case BOXES -> {
+        Box reach = Box.of(shape).reachInSinglePrecision();
+        yield reach == null ? null : new Rectangle(reach);
+      }
       case PLANAR, GEODESIC -> {
         DistanceTest test = DistanceTest.of(edge.predicate());
         yield test != null
@@ -108,7 +109,9 @@ public sealed interface WindowRegion {
   }
 
   private static double bulge(DerivedData probes, DistanceTest test) {
-    return test.metric().isGeodesic() && !probes.segment().onlyPoints() ? probes.greatestBulge() : 0;
+    return test.metric().isGeodesic() && !probes.segment().onlyPoints()
+        ? probes.greatestBulge()
+        : 0;
   }
 
   private static WindowRegion ofArea(Geometry shape, PreparedShape prepared, Where where) {
@@ -116,24 +119,18 @@ public sealed interface WindowRegion {
       return null;
     }
     return where == Where.ANYWHERE && shape.isRectangle()
-        ? new Rectangle(Box.of(shape), false)
+        ? new Rectangle(Box.of(shape))
         : new Area(prepared, where);
   }
 
-  /**
-   * A closed box.
-   *
-   * @param roundsPoints whether a point stands for the floats around it, as it does for {@code &&}
-   */
-  record Rectangle(Box bounds, boolean roundsPoints) implements WindowRegion {
+  /** A closed box. */
+  record Rectangle(Box bounds) implements WindowRegion {
     @Override
     public Overlap overlap(Box box) {
       if (bounds.contains(box)) {
         return Overlap.ALL;
       }
-      return bounds.intersects(roundsPoints ? box.inSinglePrecision() : box)
-          ? Overlap.UNKNOWN
-          : Overlap.NONE;
+      return bounds.intersects(box) ? Overlap.UNKNOWN : Overlap.NONE;
     }
 
     @Override
@@ -145,15 +142,9 @@ public sealed interface WindowRegion {
       int count = 0;
       for (int i = 0; i < x.length; i++) {
         found[count] = i;
-        count += matches(x[i], y[i]) ? 1 : 0;
+        count += bounds.contains(x[i], y[i]) ? 1 : 0;
       }
       return IntArrayList.wrap(found, count);
-    }
-
-    private boolean matches(double x, double y) {
-      return roundsPoints
-          ? !Double.isNaN(x + y) && bounds.intersects(new Box(x, y, x, y).inSinglePrecision())
-          : bounds.contains(x, y);
     }
   }
 
@@ -184,7 +175,8 @@ public sealed interface WindowRegion {
    *
    * @param bulge at least that of any stored shape but a giant; 0 on the plane
    */
-  record Surround(BatchIndex window, DistanceTest test, double bulge, LookupSource side, Runnable checkpoint)
+  record Surround(
+      BatchIndex window, DistanceTest test, double bulge, LookupSource side, Runnable checkpoint)
       implements WindowRegion {
     @Override
     public Overlap overlap(Box box) {

@@ -1,5 +1,4 @@
 package org.geoquilt.optimizer.distribution;
-import org.geoquilt.geometry.Geodesy;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.probe.BatchIndex;

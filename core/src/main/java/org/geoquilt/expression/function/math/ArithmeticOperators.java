@@ -28,11 +28,20 @@ public final class ArithmeticOperators extends Evaluator {
   private final Evaluator left;
   private final Evaluator right;
 
+  /** The right operand if it is an integer constant that divides and is small, or else 0. */
+  private final long divisor;
+
   private ArithmeticOperators(Expr.Call call, List<Evaluator> operands) {
     this.operator = call.function().equals("mod") ? '%' : call.function().charAt(0);
     this.type = call.type();
     this.left = operands.getFirst();
     this.right = operands.getLast();
+    divisor =
+        (operator == '/' || operator == '%')
+                && call.arguments().getLast() instanceof Expr.Constant(Long constant, _)
+                && constant >>> Integer.SIZE == 0
+            ? constant
+            : 0;
   }
 
   public static void defineIn(FunctionRegistry registry) {
@@ -69,6 +78,9 @@ public final class ArithmeticOperators extends Evaluator {
     if ((operator == '+' || operator == '-') && addsSmallNumbers(a, b, results)) {
       return new LongVector(results, nulls);
     }
+    if (divisor > 1 && dividesSmallNumbers(a, results)) {
+      return new LongVector(results, nulls);
+    }
     long least = 0;
     long most = 0;
     try {
@@ -100,6 +112,23 @@ public final class ArithmeticOperators extends Evaluator {
       magnitudes |= (a[i] ^ (a[i] >> 63)) | (b[i] ^ (b[i] >> 63));
     }
     return magnitudes >>> safeBits() == 0;
+  }
+
+  /**
+   * Divides by multiplying with a reciprocal, after Lemire, Kaser and Kurz. The results count only
+   * if all the operands have 32 bits and no sign.
+   */
+  private boolean dividesSmallNumbers(long[] a, long[] results) {
+    long reciprocal = Long.divideUnsigned(-1, divisor) + 1;
+    long by = divisor;
+    boolean wantsRemainder = operator == '%';
+    long bits = 0;
+    for (int i = 0; i < results.length; i++) {
+      long quotient = Math.unsignedMultiplyHigh(reciprocal, a[i]);
+      results[i] = wantsRemainder ? a[i] - quotient * by : quotient;
+      bits |= a[i];
+    }
+    return bits >>> Integer.SIZE == 0;
   }
 
   /** Two numbers of so many bits add up to one in range. The earliest date is -2,440,588. */

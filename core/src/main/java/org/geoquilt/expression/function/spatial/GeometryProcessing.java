@@ -21,7 +21,7 @@ import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.expression.eval.DeferredGiants;
+import org.geoquilt.expression.eval.DeferredShapes;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
@@ -114,7 +114,7 @@ public final class GeometryProcessing {
     registry
         .define("union_of_rows", GEOMETRY_ARRAY)
         .returns(GEOMETRY, KEEP_Z.on(GeometryProcessing::unionOf));
-    binary(registry, "st_union", (a, b) -> merge(a, b, OverlayNG.UNION));
+    windowed(registry, "st_union", OverlayNG.UNION, (a, b) -> merge(a, b, OverlayNG.UNION));
     binary(registry, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
         registry,
@@ -173,7 +173,7 @@ public final class GeometryProcessing {
                   new WindowedOverlay(operation, (a, b) -> KEEP_Z.apply(a, b, function));
               return BoxedCall.strict(
                   call,
-                  arguments.stream().<Evaluator>map(DeferredGiants::new).toList(),
+                  arguments.stream().<Evaluator>map(DeferredShapes::new).toList(),
                   row -> overlay.apply(row.get(0), row.get(1)));
             });
   }

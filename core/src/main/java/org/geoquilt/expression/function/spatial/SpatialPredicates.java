@@ -25,7 +25,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.expression.eval.DeferredGiants;
+import org.geoquilt.expression.eval.DeferredShapes;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.BoxedCall;
@@ -34,13 +34,12 @@ import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.expression.function.spatial.algorithm.ShapePairs;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Crossings;
+import org.geoquilt.geometry.Contacts;
 import org.geoquilt.geometry.GeocentricBox;
-import org.geoquilt.geometry.GiantShape;
 import org.geoquilt.geometry.Grid;
+import org.geoquilt.geometry.Outline;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.IntersectionMatrix;
-import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.operation.relateng.RelatePredicate;
 import org.locationtech.jts.operation.relateng.TopologyPredicate;
 
@@ -165,40 +164,43 @@ public final class SpatialPredicates {
                 byMatrix(
                     call,
                     arguments,
-                    (first, second) -> PreparedPair.boxesLeaveOpen(predicate.get(), first, second),
+                    (first, second) -> !PreparedPair.boxesLeaveOpen(predicate.get(), first, second),
                     (matrix, _) -> PreparedPair.holds(predicate.get(), matrix),
                     (pair, row) -> !eitherEmpty(row) && pair.relate(predicate, converse)));
   }
 
   /**
-   * Compiles a function of the DE-9IM matrix. Lines and areas in general position get it from their
-   * {@link Crossings}, for which a giant need not be fetched. The others take the exact body.
+   * Compiles a function of the DE-9IM matrix. Most lines and areas get it from their {@link
+   * Contacts}, for which a giant need not be fetched. The others take the exact body.
    *
-   * @param needsMatrix says false of boxes that let the exact body answer at once
+   * @param isFalseOf says true of the boxes of shapes for which the function is false
    */
   private static Evaluator byMatrix(
       Expr.Call call,
       List<Evaluator> arguments,
-      BiPredicate<Box, Box> needsMatrix,
+      BiPredicate<Box, Box> isFalseOf,
       BiFunction<IntersectionMatrix, Arguments, Object> ofMatrix,
       BiFunction<PreparedPair, Arguments, Object> exact) {
     ShapePairs pairs = new ShapePairs();
     BoxedCall.Body ofWholes = PreparedPair.bodies(exact).get();
     return BoxedCall.strict(
         call,
-        arguments.stream().<Evaluator>map(DeferredGiants::new).toList(),
+        arguments.stream().<Evaluator>map(DeferredShapes::new).toList(),
         row -> {
           Object first = row.get(0);
           Object second = row.get(1);
-          boolean isDeferred = first instanceof GiantShape || second instanceof GiantShape;
-          Crossings crossings =
-              !(first instanceof Puntal || second instanceof Puntal)
-                      && (isDeferred
-                          || needsMatrix.test(ShapePairs.box(first), ShapePairs.box(second)))
-                  ? pairs.crossings(first, second)
-                  : null;
-          if (crossings != null) {
-            return ofMatrix.apply(crossings.matrix(), row);
+          Box one = ShapePairs.box(first);
+          Box other = ShapePairs.box(second);
+          if (Outline.suits(one.union(other))
+              && !one.isEmpty()
+              && !other.isEmpty()
+              && ShapePairs.srid(first) == ShapePairs.srid(second)
+              && isFalseOf.test(one, other)) {
+            return false;
+          }
+          IntersectionMatrix matrix = pairs.matrix(first, second);
+          if (matrix != null) {
+            return ofMatrix.apply(matrix, row);
           }
           row.values()[0] = ShapePairs.whole(first);
           row.values()[1] = ShapePairs.whole(second);
@@ -217,7 +219,7 @@ public final class SpatialPredicates {
             byMatrix(
                 call,
                 arguments,
-                (_, _) -> true,
+                (_, _) -> false,
                 function,
                 (pair, row) -> function.apply(pair.matrix(), row)));
   }

@@ -20,6 +20,7 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Times;
@@ -35,18 +36,26 @@ import org.geoquilt.expression.function.math.NumberTemplate;
  * SessionZone}.
  */
 public final class TimeFunctions {
+  private static final Set<String> KEYS_OF_DATE =
+      Set.of(
+          "YYYY", "YY", "IYYY", "Q", "MONTH", "MON", "MM", "IW", "WW", "DDD", "DD", "DAY", "DY",
+          "D", "ID");
+  private static final Set<String> KEYS_OF_MINUTE = Set.of("HH24", "HH12", "HH", "MI", "AM", "PM");
+
   private TimeFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
     for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry
           .define("+", type, INTERVAL)
+          .kernel(TimeKernels::shift)
           .returns(type, row -> add(type, row.integer(0), row.interval(1)));
       registry
           .define("+", INTERVAL, type)
           .returns(type, row -> add(type, row.integer(1), row.interval(0)));
       registry
           .define("-", type, INTERVAL)
+          .kernel(TimeKernels::shift)
           .returns(type, row -> add(type, row.integer(0), row.interval(1).negated()));
       registry
           .define("-", type, type)
@@ -56,6 +65,7 @@ public final class TimeFunctions {
           .returns(INTERVAL, row -> age(type, row.integer(0), row.integer(1)));
       registry
           .define("date_trunc", TEXT, type)
+          .kernel(TimeKernels::truncate)
           .returns(
               type,
               row ->
@@ -76,7 +86,10 @@ public final class TimeFunctions {
       registry
           .define("extract", TEXT, type)
           .returns(NUMERIC, row -> TimeFields.extract(row.text(0), type, row.get(1)));
-      registry.define("date_part", TEXT, type).returns(DOUBLE, TimeFunctions::datePart);
+      registry
+          .define("date_part", TEXT, type)
+          .kernel(TimeKernels::epoch)
+          .returns(DOUBLE, TimeFunctions::datePart);
     }
     registry.define("date", DATE).returns(DATE, row -> row.get(0));
     registry
@@ -94,6 +107,7 @@ public final class TimeFunctions {
         .parses(TIMESTAMPTZ, 0, Times::zone, (row, zone) -> Times.instant(row.integer(1), zone));
     registry
         .define("timezone", TEXT, TIMESTAMPTZ)
+        .kernel(TimeKernels::wallClock)
         .parses(TIMESTAMP, 0, Times::zone, (row, zone) -> wallClock(row.integer(1), zone));
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
@@ -107,6 +121,19 @@ public final class TimeFunctions {
     defineTimeOfDay(registry);
     defineIntervals(registry);
     defineConstructors(registry);
+  }
+
+  /** Whether a template of {@code to_char} shows only the date, or else only hours and minutes. */
+  public static boolean printsOnly(boolean date, String template) {
+    try {
+      return TimeTemplate.of(template).tokens().stream()
+          .allMatch(
+              token ->
+                  !(token instanceof TimeTemplate.Keyword field)
+                      || (date ? KEYS_OF_DATE : KEYS_OF_MINUTE).contains(field.key()));
+    } catch (SqlException unsupported) {
+      return false;
+    }
   }
 
   private static void defineTimeOfDay(FunctionRegistry registry) {

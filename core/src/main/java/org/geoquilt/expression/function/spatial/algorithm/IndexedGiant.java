@@ -52,6 +52,11 @@ public final class IndexedGiant implements GiantShape {
     return Dimensions.of(whole) == Dimensions.XY;
   }
 
+  @Override
+  public int srid() {
+    return whole.getSRID();
+  }
+
   private PreparedShape edges() {
     if (edges == null) {
       edges = PreparedShape.uncut(whole);

@@ -9,6 +9,7 @@ import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.CrossingOverlay;
 import org.geoquilt.geometry.Crossings;
+import org.geoquilt.geometry.DeferredShape;
 import org.geoquilt.geometry.GiantShape;
 import org.geoquilt.geometry.WindowClip;
 import org.locationtech.jts.geom.Geometry;
@@ -18,7 +19,7 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
  * Clip, then overlay: an intersection or a difference, whose result lies within one of its shapes.
  * Shapes in general position need only a {@link CrossingOverlay}. Otherwise, if the other is a
  * giant area, its {@link WindowClip} takes its place, so the cost is that of the edges nearby. Each
- * argument is a {@link Geometry} or a {@link GiantShape}, with the same result. For one thread.
+ * argument is a {@link Geometry} or a {@link DeferredShape}, with the same result. For one thread.
  */
 public final class WindowedOverlay {
   /** Beyond this, a frame's arithmetic could overflow. */
@@ -29,7 +30,8 @@ public final class WindowedOverlay {
   private final ShapePairs pairs = new ShapePairs();
 
   /**
-   * @param operation {@link OverlayNG#INTERSECTION} or {@link OverlayNG#DIFFERENCE}
+   * @param operation {@link OverlayNG#INTERSECTION}, {@link OverlayNG#DIFFERENCE} or {@link
+   *     OverlayNG#UNION}, which is never clipped
    * @param ofWholes the same, for any two shapes
    */
   public WindowedOverlay(int operation, BinaryOperator<Geometry> ofWholes) {
@@ -46,7 +48,7 @@ public final class WindowedOverlay {
         operation == OverlayNG.INTERSECTION && box(first).margin() > box(second).margin();
     Object large = clipsFirst ? first : second;
     Geometry small = whole(clipsFirst ? second : first);
-    Geometry standIn = standIn(large, small).orElse(null);
+    Geometry standIn = operation == OverlayNG.UNION ? null : standIn(large, small).orElse(null);
     if (standIn != null) {
       return Overlays.overlay(
           clipsFirst ? standIn : small, clipsFirst ? small : standIn, operation);
@@ -76,20 +78,23 @@ public final class WindowedOverlay {
         isFlat(first)
                 && isFlat(second)
                 && box(first).intersects(box(second))
-                && (isIntersection || pairs.asGiant(first) == null)
+                && (isIntersection || !ShapePairs.isGiant(first))
+                && (operation != OverlayNG.UNION || !ShapePairs.isGiant(second))
             ? pairs.crossings(first, second)
             : null;
     if (crossings == null) {
       return null;
     }
-    return isIntersection
-        ? CrossingOverlay.intersection(crossings)
-        : CrossingOverlay.difference(crossings);
+    return switch (operation) {
+      case OverlayNG.INTERSECTION -> CrossingOverlay.intersection(crossings);
+      case OverlayNG.DIFFERENCE -> CrossingOverlay.difference(crossings);
+      default -> CrossingOverlay.union(crossings);
+    };
   }
 
   private static boolean isFlat(Object shape) {
-    return shape instanceof GiantShape giant
-        ? giant.isFlat()
+    return shape instanceof DeferredShape deferred
+        ? deferred.isFlat()
         : Dimensions.of((Geometry) shape) == Dimensions.XY;
   }
 }

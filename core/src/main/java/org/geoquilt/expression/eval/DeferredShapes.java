@@ -6,13 +6,14 @@ import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
- * Late materialisation of giants: an argument for a function that can work on a {@code GiantShape},
- * and so spares fetching all of it. See {@link LazyVector#withGiantsDeferred}.
+ * Late materialisation of shapes: an argument for a function that can work on a {@code
+ * DeferredShape}, and so spares reading or fetching all of it. See {@link
+ * LazyVector#withShapesDeferred}.
  */
-public final class DeferredGiants extends Evaluator {
+public final class DeferredShapes extends Evaluator {
   private final Evaluator shapes;
 
-  public DeferredGiants(Evaluator shapes) {
+  public DeferredShapes(Evaluator shapes) {
     this.shapes = shapes;
   }
 
@@ -25,7 +26,7 @@ public final class DeferredGiants extends Evaluator {
     if (shapes instanceof DictionaryVector(Vector entries, int[] ids) && isLazy(entries)) {
       return deferred(entries.take(ids));
     }
-    return shapes instanceof LazyVector lazy ? lazy.withGiantsDeferred() : shapes;
+    return shapes instanceof LazyVector lazy ? lazy.withShapesDeferred() : shapes;
   }
 
   private static boolean isLazy(Vector shapes) {
