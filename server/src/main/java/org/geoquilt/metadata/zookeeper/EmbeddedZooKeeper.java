@@ -48,12 +48,10 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   /**
    * A leader waits 4 s for a follower. That includes its sync, so less would punish a busy disk.
    */
-  private static final int TICKS_FOR_A_FOLLOWER = 8;
+  private static final int TICKS_FOR_A_FOLLOWER = 40;
 
-  /**
-   * A follower waits 1.5 s for its leader, which pings four times a second whatever its disk does.
-   */
-  private static final int TICKS_FOR_THE_LEADER = 3;
+  /** A follower waits 1.5 s for its leader, unless its {@link LeaderWatch} leaves sooner. */
+  private static final int TICKS_FOR_THE_LEADER = 15;
 
   /** What ZooKeeper only takes from system properties. */
   private static final Map<String, String> PROCESS_SETTINGS =
@@ -79,11 +77,13 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
 
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final QuorumPeerMain server = new Server();
+  private final LeaderWatch leaderWatch = new LeaderWatch();
   private final Runnable onFatalError;
   private final IntPredicate mayFollow;
   private final Thread thread;
   private volatile FailStopPeer peer;
   private volatile Leadership leadership;
+  private volatile Follower following;
   private volatile boolean closed;
 
   /** Call it before ZooKeeper's classes are first used, since they read these settings once. */
@@ -192,6 +192,23 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     return peer.lastSynced() >= transaction || ZxidUtils.getCounterFromZxid(transaction) == 0;
   }
 
+  /** Ends when the follower does. Catching up with a new leader may take long, and is not timed. */
+  private void watch(Follower follower) {
+    leaderWatch.begin();
+    while (follower.equals(following) && !closed) {
+      if (isInQuorum() && leaderWatch.tick()) {
+        LOG.warn("this server leaves ZooKeeper's leader, which is silent or keeps stopping");
+        try {
+          follower.getSocket().close();
+        } catch (IOException e) {
+          LOG.debug("the connection to the leader is broken already", e);
+        }
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(LeaderWatch.TICK);
+    }
+  }
+
   private final class Server extends QuorumPeerMain {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
@@ -218,15 +235,28 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
               return super.makeFollower(files);
             }
 
+            // A follower's own thread asks this after each packet, and offers no other hook.
+            @Override
+            public boolean isRunning() {
+              if (equals(Thread.currentThread())) {
+                leaderWatch.hear();
+              }
+              return super.isRunning();
+            }
+
             // The question takes time, and the peer's other threads need its lock meanwhile.
             @Override
             @SuppressWarnings("UnsynchronizedOverridesSynchronized")
             protected void setFollower(Follower follower) {
               super.setFollower(follower);
+              following = follower;
               if (follower != null && !mayFollow.test((int) getCurrentVote().getId())) {
                 // ZooKeeper takes it for a leader that was lost, and holds another election.
                 throw new IllegalStateException(
                     "the elected server is not known to have all that this copy has");
+              }
+              if (follower != null) {
+                Thread.ofPlatform().daemon().name("watch the leader").start(() -> watch(follower));
               }
             }
           };
@@ -249,9 +279,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     settings.put("quorumListenOnAllIPs", Boolean.toString(everywhere));
     settings.put("standaloneEnabled", "false");
     // A peer has 20 s to catch up.
-    settings.put("tickTime", "500");
+    settings.put("tickTime", "100");
     settings.put("syncLimit", Integer.toString(TICKS_FOR_A_FOLLOWER));
-    settings.put("initLimit", "40");
+    settings.put("initLimit", "200");
     settings.put("maxSessionTimeout", Long.toString(ZooKeeperStore.SESSION_TIMEOUT.toMillis()));
     // A thousand workers may connect from one host, all at once.
     settings.put("maxClientCnxns", "0");

@@ -22,8 +22,13 @@ import java.util.function.Supplier;
  * during an election or a slow commit. Of a paused one only the kernel answers. Thread-safe.
  */
 final class ServerWatchdog {
-  private static final Duration STALL = Duration.ofMillis(300);
-  private static final int KNOCK_MILLIS = 1000;
+  /** How long no request must have ended before it knocks, and how long it then waits. */
+  private record Patience(Duration stall, int knockMillis) {}
+
+  private static final Patience USUAL = new Patience(Duration.ofMillis(300), 1000);
+
+  /** This leaves a paused server before that server's followers do. */
+  private static final Patience PROMPT = new Patience(Duration.ofMillis(125), 300);
 
   /** A thousand clients of a catalog that is merely slow must not add much to its load. */
   private static final Duration FIRST_REST = Duration.ofSeconds(1);
@@ -35,11 +40,17 @@ final class ServerWatchdog {
   private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicLong ended = new AtomicLong();
   private final AtomicBoolean watching = new AtomicBoolean();
+  private volatile Patience patience = USUAL;
 
   /** The action makes the client give up its server, and try the next. */
   ServerWatchdog(LocalFirstHostProvider choice, Runnable disconnect) {
     this.choice = choice;
     this.disconnect = disconnect;
+  }
+
+  /** From now on it has less patience, since clients wait for its node. */
+  void bePrompt() {
+    patience = PROMPT;
   }
 
   /** Runs a request, and watches over it. */
@@ -64,7 +75,7 @@ final class ServerWatchdog {
     try {
       for (int rests = 1; waiting.get() > 0; ) {
         long before = ended.get();
-        Uninterruptibles.sleepUninterruptibly(STALL);
+        Uninterruptibles.sleepUninterruptibly(patience.stall);
         if (ended.get() != before) {
           rests = 1;
         } else if (waiting.get() > 0) {
@@ -86,7 +97,7 @@ final class ServerWatchdog {
       for (InetSocketAddress server : choice.servers()) {
         threads.execute(
             () -> {
-              if (isSilent(server, KNOCK_MILLIS)) {
+              if (isSilent(server, patience.knockMillis)) {
                 silent.add(server);
               }
             });

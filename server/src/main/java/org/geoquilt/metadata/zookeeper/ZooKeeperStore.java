@@ -103,6 +103,7 @@ public final class ZooKeeperStore implements MetadataStore {
   /** For a node whose clients wait for the catalog. Hundreds of workers should not all hurry. */
   public void reconnectPromptly() {
     choice.bePrompt();
+    watchdog.bePrompt();
   }
 
   private synchronized ZooKeeperHandle handle() {

@@ -191,6 +191,26 @@ class EmbeddedZooKeeperTest {
     assertThat(disk(1).position().epoch()).isEqualTo(epoch);
   }
 
+  /** A leader pings and proposes under its own lock, and no pause reaches ZooKeeper's timeout. */
+  @Test
+  void testLeaderThatKeepsStoppingIsLeft() {
+    start(1, 2, 3);
+    IntStream.of(1, 2, 3).forEach(this::commitThrough);
+    EmbeddedZooKeeper leader =
+        servers.values().stream().filter(each -> each.leadership().isPresent()).findAny().get();
+    Leadership term = leader.leadership().orElseThrow();
+
+    for (int pause = 0; leader.leadership().equals(Optional.of(term)); pause++) {
+      assertThat(pause).as("pauses before the term has ended").isLessThan(40);
+      synchronized (term) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(450));
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+    }
+
+    IntStream.of(1, 2, 3).forEach(this::commitThrough);
+  }
+
   @Test
   void testPromptClientFindsAnotherServerAfterEachLoss() {
     start(1, 2, 3);
