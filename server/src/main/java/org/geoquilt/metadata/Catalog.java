@@ -288,6 +288,24 @@ public final class Catalog implements AutoCloseable {
     return leases.openWrite(null, false, Math.max(1, parts));
   }
 
+  /**
+   * Lets the leases of this node's later loads outlive its sessions, so that a pause costs none.
+   * The node must have joined as that member.
+   */
+  public void ownLoadsAs(LeaseOwner self) {
+    leases.ownLoadsAs(self);
+  }
+
+  /** Returns the owners of such leases, on all nodes, by the leases' ids. */
+  public Map<Long, LeaseOwner> loadOwners() {
+    return leases.owners();
+  }
+
+  /** Tries to end a lease of those, so that its load cannot commit. It is safe at any time. */
+  public void tryEndLoad(long lease) {
+    leases.tryEnd(lease);
+  }
+
   /** The ids of the leases of the writes in progress, in order. */
   public List<Long> openWrites() {
     return leases.openWrites();
@@ -455,7 +473,7 @@ public final class Catalog implements AutoCloseable {
     }
   }
 
-  /** Ends this node's pins, leases and membership at once. */
+  /** Ends this node's pins and membership at once, and the leases that have no owner. */
   @Override
   public void close() {
     entries.store().close();

@@ -44,7 +44,7 @@ record CatalogEntries(MetadataStore store) {
   /** Ephemeral: for each node its Pins. */
   static final String PINS = TOP + "/pins";
 
-  /** Ephemeral: the Lease of each write in progress, by id. */
+  /** The Lease of each write in progress, by id. It is ephemeral unless it names its owner. */
   static final String WRITES = TOP + "/writes";
 
   /** Ephemeral: the Lease of the controller's term, by id. */

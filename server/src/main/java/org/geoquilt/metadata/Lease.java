@@ -6,7 +6,8 @@ import org.geoquilt.metadata.proto.CatalogProto;
 /**
  * A lease with fencing: the right to change the catalog, for one write in progress or for the
  * controller's term. It ends when it is closed, when a load commits under it, or when its node is
- * cut off for long. A change is fenced by its lease, so none takes effect after that, even if it
+ * cut off for long: after its session, or for a gateway's load once the controller has given that
+ * gateway up. A change is fenced by its lease, so none takes effect after that, even if it
  * was sent before.
  *
  * <p>A deferred lease is stored only when its id or its entry is first needed, or when it has been
@@ -18,7 +19,7 @@ public final class Lease implements AutoCloseable {
    * How a lease is stored.
    *
    * @param ids how many ids in a row were taken with it, its own being the first
-   * @param paths its ephemeral entries, which end together
+   * @param paths its entries, which end together
    */
   record Stored(long id, int ids, CatalogProto.Lease holder, List<String> paths) {}
 
@@ -69,6 +70,7 @@ public final class Lease implements AutoCloseable {
     if (!ended
         && !hasGivenId
         && leases.hasLeft(session)
+        && !(stored != null && stored.holder().hasOwner() && leases.exists(this))
         && leases.followsAllRecoveries(stored == null ? 0 : stored.id())) {
       stored = null;
       session = leases.session();
@@ -152,7 +154,7 @@ public final class Lease implements AutoCloseable {
     return stored().holder();
   }
 
-  /** The ephemeral entry that exists for as long as the lease does. */
+  /** The entry that exists for as long as the lease does. */
   String path() {
     return paths().getFirst();
   }

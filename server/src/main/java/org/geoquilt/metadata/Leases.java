@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.TreeMap;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +34,43 @@ final class Leases {
   /** The deferred leases that are not stored, and whether {@link #maintain} has seen each. */
   private final Map<Lease, Boolean> deferred = new ConcurrentHashMap<>();
 
+  private volatile Optional<LeaseOwner> owner = Optional.empty();
+
   Leases(CatalogEntries entries) {
     this.entries = entries;
+  }
+
+  /** See {@link Catalog#ownLoadsAs}. */
+  void ownLoadsAs(LeaseOwner self) {
+    owner = Optional.of(self);
+  }
+
+  /** Returns the open leases that outlive their sessions, by their ids. */
+  Map<Long, LeaseOwner> owners() {
+    List<Long> ids = openWrites();
+    List<String> paths = ids.stream().flatMap(id -> pathsOfWrite(id).stream()).toList();
+    Map<Long, LeaseOwner> owners = new TreeMap<>();
+    Streams.forEachPair(
+        ids.stream(),
+        entries.store().readAll(paths).stream(),
+        (id, entry) ->
+            entry
+                .map(
+                    found ->
+                        EntryFormat.decode(
+                            CatalogEntries.WRITES, found.data(), CatalogProto.Lease.parser()))
+                .filter(CatalogProto.Lease::hasOwner)
+                .ifPresent(
+                    lease ->
+                        owners.put(
+                            id, new LeaseOwner(lease.getOwner(), lease.getOwnerIncarnation()))));
+    return owners;
+  }
+
+  /** Tries once to end another node's write. */
+  void tryEnd(long id) {
+    entries.apply(
+        List.of(new StoreOperation.Delete(pathsOfWrite(id).getFirst(), StoreOperation.ANY)));
   }
 
   CatalogEntries.Read<CatalogProto.Scalar> counter() {
@@ -154,6 +191,9 @@ final class Leases {
     long id = counter.value().getValue();
     CatalogProto.Lease.Builder draft = CatalogProto.Lease.newBuilder();
     Optional.ofNullable(name).ifPresent(draft::setName);
+    owner
+        .filter(_ -> load)
+        .ifPresent(self -> draft.setOwner(self.gateway()).setOwnerIncarnation(self.incarnation()));
     CatalogProto.Lease holder = draft.setLoad(load).setToken(UUID.randomUUID().toString()).build();
     Lease lease = new Lease(this, new Lease.Stored(id, ids, holder, paths.apply(id)));
     List<StoreOperation> operations = new ArrayList<>();
@@ -162,7 +202,7 @@ final class Leases {
         .forEach(
             path ->
                 operations.add(
-                    new StoreOperation.Create(path, CatalogEntries.encode(holder), true)));
+                    new StoreOperation.Create(path, CatalogEntries.encode(holder), !holder.hasOwner())));
     // Last, since a server reads its own copy between these steps.
     operations.add(advance(counter, ids));
     return new Draft(lease, operations);

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.metadata.LeaseOwner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -166,6 +167,7 @@ public final class Gateway {
     int port = serveClients(node, clients, tls, services);
     console.ifPresent(address -> serveConsole(node, address, tls, services));
     membership.join(Member.Role.GATEWAY, incarnation);
+    catalog.ownLoadsAs(new LeaseOwner(node.name(), incarnation));
     return new Serving(
         port,
         new DressRehearsal.Demand(

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a load's lease when its gateway's session has expired, as after a long pause. */
 class LeaseRenewalTest {
+  private static final LeaseOwner GATEWAY = new LeaseOwner("gateway", 1);
+
   private final MemoryEnsemble.Client store = new MemoryEnsemble().connect();
   private final Catalog catalog = new Catalog(store);
   private final CatalogEntries entries = new CatalogEntries(store);
@@ -58,11 +60,41 @@ class LeaseRenewalTest {
   }
 
   @Test
-  @KnownBug(name = "paused-gateway-fails-transactions", failsWith = "to be true")
   void testLoadGoesOnIfNobodyHasCollectedItsPart() {
+    leases.ownLoadsAs(GATEWAY);
     Lease lease = open(true);
-    long _ = lease.newPartId();
+    long part = lease.newPartId();
     store.expire();
     assertThat(lease.isHeld()).isTrue();
+    assertThat(leases.firstOpenId()).isLessThanOrEqualTo(part);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testOwnedLeaseOfALoadThatHasSentNothingIsNeitherLostNorLeftBehind(boolean wasEnded) {
+    leases.ownLoadsAs(GATEWAY);
+    Lease lease = open(true);
+    store.expire();
+    if (wasEnded) {
+      leases.openWrites().forEach(leases::tryEnd);
+    }
+    assertThat(lease.isHeld()).isTrue();
+    long id = lease.id();
+    assertThat(leases.openWrites()).containsExactly(id);
+    lease.close();
+    assertThat(leases.openWrites()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void testForcedRecoveryEndsAnOwnedLease(boolean hasPart) {
+    leases.ownLoadsAs(GATEWAY);
+    Lease lease = open(true);
+    if (hasPart) {
+      long _ = lease.newPartId();
+    }
+    store.expire();
+    assertThat(ForcedRecoveries.tryToAdd(entries, leases)).isTrue();
+    assertThat(lease.isHeld()).isFalse();
   }
 }

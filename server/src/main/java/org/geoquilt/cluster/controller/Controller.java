@@ -142,7 +142,11 @@ public final class Controller implements AutoCloseable {
                   logs.step();
                 }));
     PollInterval trimming = new PollInterval(System::nanoTime);
-    controller.repeat("trimmer", () -> controller.ifLeading(() -> trim(catalog, trimming)));
+    AbandonedLoads abandoned =
+        new AbandonedLoads(
+            catalog, settings.gracePeriod(), AbandonedLoads::hasClosedPort, System::nanoTime);
+    controller.repeat(
+        "trimmer", () -> controller.ifLeading(() -> trim(catalog, abandoned, trimming)));
     server.serve(WorkerHeat.ASK, _ -> controller.hotRegions.heat());
     PollInterval measuring = new PollInterval(System::nanoTime);
     controller.repeat(
@@ -185,8 +189,9 @@ public final class Controller implements AutoCloseable {
   }
 
   /** It asks no worker, so it waits for nothing else and is as frequent in any cluster. */
-  private static void trim(Catalog catalog, PollInterval interval) {
+  private static void trim(Catalog catalog, AbandonedLoads abandoned, PollInterval interval) {
     if (interval.isDue(0)) {
+      abandoned.step();
       catalog.trim();
     }
   }

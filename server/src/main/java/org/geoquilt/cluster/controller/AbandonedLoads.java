@@ -1,0 +1,90 @@
+package org.geoquilt.cluster.controller;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LeaseOwner;
+import org.geoquilt.metadata.Member;
+
+/**
+ * Ends the leases of the loads whose gateways are gone, so that their parts can be collected. A
+ * gateway that has lost its session is gone if it has restarted or its port is closed. One that is
+ * merely silent may be paused or cut off, and gets the same grace as a worker. One thread only.
+ */
+final class AbandonedLoads {
+  private static final int KNOCK_MILLIS = 500;
+
+  private final Catalog catalog;
+  private final Duration gracePeriod;
+  private final Predicate<Member> refusesCalls;
+  private final LongSupplier nanos;
+  private final Map<LeaseOwner, Long> absentSince = new HashMap<>();
+
+  AbandonedLoads(
+      Catalog catalog, Duration gracePeriod, Predicate<Member> refusesCalls, LongSupplier nanos) {
+    this.catalog = catalog;
+    this.gracePeriod = gracePeriod;
+    this.refusesCalls = refusesCalls;
+    this.nanos = nanos;
+  }
+
+  void step() {
+    Map<Long, LeaseOwner> leases = catalog.loadOwners();
+    Set<LeaseOwner> absent =
+        leases.values().stream()
+            .distinct()
+            .filter(owner -> memberOf(owner).filter(Member::isAlive).isEmpty())
+            .collect(Collectors.toSet());
+    absentSince.keySet().retainAll(absent);
+    if (absent.isEmpty()) {
+      return;
+    }
+    // The list of members may be older than a lease, and lack the start of its owner.
+    catalog.members().invalidate();
+    Set<LeaseOwner> gone = absent.stream().filter(this::isGone).collect(Collectors.toSet());
+    leases.keySet().stream()
+        .filter(id -> gone.contains(leases.get(id)))
+        .forEach(catalog::tryEndLoad);
+  }
+
+  /** Returns nothing if another process has joined under its name. */
+  private Optional<Member> memberOf(LeaseOwner owner) {
+    return catalog
+        .members()
+        .named(owner.gateway())
+        .filter(member -> member.incarnation() == owner.incarnation());
+  }
+
+  private boolean isGone(LeaseOwner owner) {
+    long now = nanos.getAsLong();
+    long absence = now - absentSince.computeIfAbsent(owner, _ -> now);
+    return memberOf(owner)
+        .map(
+            member ->
+                !member.isAlive()
+                    && (absence >= gracePeriod.toNanos() || refusesCalls.test(member)))
+        .orElse(true);
+  }
+
+  /** Whether a member's machine says that nobody listens. A paused process still has its port. */
+  static boolean hasClosedPort(Member member) {
+    HostAndPort address = HostAndPort.fromString(member.address());
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), KNOCK_MILLIS);
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    }
+  }
+}
