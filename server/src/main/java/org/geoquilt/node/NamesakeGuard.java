@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.rpc.Ports;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.net.HostAndPort;
@@ -19,8 +20,6 @@ import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 final class NamesakeGuard {
   /** The session of a node that has died or hangs has ended by then. */
   private static final Duration WAIT_LIMIT = ZooKeeperStore.SESSION_TIMEOUT.multipliedBy(2);
-
-  private static final Duration CONNECT_LIMIT = Duration.ofSeconds(1);
 
   private NamesakeGuard() {}
 
@@ -50,18 +49,7 @@ final class NamesakeGuard {
         .filter(Member::isAlive)
         .map(Member::address)
         .filter(address -> !address.isEmpty() && !address.equals(node.address().toString()))
-        .filter(address -> !refusesConnections(HostAndPort.fromString(address)));
-  }
-
-  /** This spares a node that restarts on another port the wait for its old session. */
-  private static boolean refusesConnections(HostAndPort address) {
-    try (Socket socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(address.getHost(), address.getPort()),
-          (int) CONNECT_LIMIT.toMillis());
-      return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
-    }
+        // This spares a node that restarts on another port the wait for its old session.
+        .filter(address -> !Ports.refusesConnections(address));
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.write.LoadFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -104,6 +105,7 @@ public final class Worker {
     node.own(new LayerService(store, node.server(), tasks::isBusy, turns, warmUp));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
+    LoadFactory.relay(node.server(), node.client());
     node.finishesBy(node.server()::finish);
     warmUp.start(node.server(), () -> membership.join(Member.Role.WORKER, store.incarnation()));
     fence.noteMembers();

@@ -1,5 +1,6 @@
 package org.geoquilt.rpc;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
@@ -80,6 +81,21 @@ public final class PeerRoutes {
     return call(lastRoute(peer), peer, method, request, limit);
   }
 
+  /** Does as {@link RpcClient#callUnless}, by the given route. */
+  public <Q, A> Optional<A> callUnless(
+      String route,
+      String peer,
+      RpcMethod.Unary<Q, A> method,
+      Q request,
+      Duration limit,
+      Duration pause,
+      BooleanSupplier givesUp) {
+    return route.equals(peer)
+        ? client.callUnless(peer, method, request, limit, pause, givesUp)
+        : client.callUnless(
+            route, Relay.unary(method), Relay.order(peer, method, request), limit, pause, givesUp);
+  }
+
   /** Starts a call by the route that last answered. */
   public <Q, A> OutgoingCall<?, A> open(
       String peer, RpcMethod.ServerStreaming<Q, A> method, Q request) {
@@ -98,7 +114,7 @@ public final class PeerRoutes {
       String route, String peer, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
     return route.equals(peer)
         ? client.call(peer, method, request, limit)
-        : Relay.call(client, route, peer, method, request, limit);
+        : client.call(route, Relay.unary(method), Relay.order(peer, method, request), limit);
   }
 
   private record Arrival<A>(String route, A answer) {}

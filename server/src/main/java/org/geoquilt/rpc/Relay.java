@@ -1,6 +1,5 @@
 package org.geoquilt.rpc;
 
-import java.time.Duration;
 import org.geoquilt.data.codec.RecordCodec;
 
 /**
@@ -8,7 +7,7 @@ import org.geoquilt.data.codec.RecordCodec;
  * only.
  */
 public final class Relay {
-  private record Order(String peer, byte[] request) {}
+  record Order(String peer, byte[] request) {}
 
   private Relay() {}
 
@@ -29,15 +28,9 @@ public final class Relay {
         });
   }
 
-  static <Q, A> A call(
-      RpcClient client,
-      String relay,
-      String peer,
-      RpcMethod.Unary<Q, A> method,
-      Q request,
-      Duration limit) {
-    var relayed = new RpcMethod.Unary<>(name(method), Order.class, method.answer());
-    return client.call(relay, relayed, order(peer, method, request), limit);
+  /** Returns the method by which a relay is asked to make this call. */
+  static <A> RpcMethod.Unary<Order, A> unary(RpcMethod.Unary<?, A> method) {
+    return new RpcMethod.Unary<>(name(method), Order.class, method.answer());
   }
 
   static <Q, A> OutgoingCall<?, A> open(
@@ -49,7 +42,7 @@ public final class Relay {
     return client.open(relay, streaming(method), order(peer, method, request));
   }
 
-  private static <Q> Order order(String peer, RpcMethod<Q, ?> method, Q request) {
+  static <Q> Order order(String peer, RpcMethod<Q, ?> method, Q request) {
     return new Order(peer, RecordCodec.of(method.request()).encode(request));
   }
 

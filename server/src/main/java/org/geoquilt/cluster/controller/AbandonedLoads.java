@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import org.geoquilt.rpc.Ports;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -23,19 +24,15 @@ import org.geoquilt.metadata.Member;
  * merely silent may be paused or cut off, and gets the same grace as a worker. One thread only.
  */
 final class AbandonedLoads {
-  private static final int KNOCK_MILLIS = 500;
-
   private final Catalog catalog;
   private final Duration gracePeriod;
-  private final Predicate<Member> refusesCalls;
   private final LongSupplier nanos;
   private final Map<LeaseOwner, Long> absentSince = new HashMap<>();
 
   AbandonedLoads(
-      Catalog catalog, Duration gracePeriod, Predicate<Member> refusesCalls, LongSupplier nanos) {
+      Catalog catalog, Duration gracePeriod, LongSupplier nanos) {
     this.catalog = catalog;
     this.gracePeriod = gracePeriod;
-    this.refusesCalls = refusesCalls;
     this.nanos = nanos;
   }
 
@@ -73,18 +70,7 @@ final class AbandonedLoads {
         .map(
             member ->
                 !member.isAlive()
-                    && (absence >= gracePeriod.toNanos() || refusesCalls.test(member)))
+                    && (absence >= gracePeriod.toNanos() || Ports.refusesConnections(member.address())))
         .orElse(true);
-  }
-
-  /** Whether a member's machine says that nobody listens. A paused process still has its port. */
-  static boolean hasClosedPort(Member member) {
-    HostAndPort address = HostAndPort.fromString(member.address());
-    try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), KNOCK_MILLIS);
-      return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
-    }
   }
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.cluster.health;
 
+import java.util.List;
+import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.Relay;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
@@ -66,6 +69,7 @@ public final class GatewayMonitor {
       new RpcMethod.Unary<>("gateway/Reach", Workers.class, Workers.class);
 
   private final RpcClient client;
+  private final GatewayRoutes routes;
   private final Map<String, GatewayState> states = new ConcurrentHashMap<>();
 
   /** The gateways whose reach is being compared with this one's. */
@@ -73,8 +77,21 @@ public final class GatewayMonitor {
 
   private volatile Supplier<Status> ownStatus = () -> Status.WELL;
 
+  /** Creates one that uses no relays. */
   public GatewayMonitor(RpcClient client) {
+    this(client, Optional::empty);
+  }
+
+  /** The supplier gives the members if that needs no wait. Some of the workers serve as relays. */
+  public GatewayMonitor(RpcClient client, Supplier<Optional<List<Member>>> members) {
     this.client = client;
+    routes = new GatewayRoutes(client, members);
+  }
+
+  /** Has a worker pass on the probes between gateways that have no link. */
+  public static void relay(RpcServer server, RpcClient client) {
+    Relay.offer(server, client, PROBE);
+    Relay.offer(server, client, REACH);
   }
 
   public void serveOn(RpcServer server) {
@@ -96,18 +113,47 @@ public final class GatewayMonitor {
     return state.verdict();
   }
 
-  /** Calls a gateway. Returns nothing if the call fails, or if the caller gives up at some tick. */
+  /**
+   * Calls a gateway once. Returns nothing if the call fails, if its route turns out to be dead, or
+   * if the caller gives up at some tick. Workers must {@linkplain Relay#offer relay} the method.
+   */
   public <Q, A> Optional<A> call(
       String gateway,
       RpcMethod.Unary<Q, A> method,
       Q request,
       Duration limit,
       BooleanSupplier givesUp) {
+    return routes.call(routes.routeTo(gateway), gateway, method, request, limit, givesUp);
+  }
+
+  /**
+   * Does the same for a call that may arrive twice, or late. If it gets no answer and another route
+   * does, it is sent again by that.
+   */
+  public <Q, A> Optional<A> callByAnyRoute(
+      String gateway,
+      RpcMethod.Unary<Q, A> method,
+      Q request,
+      Duration limit,
+      BooleanSupplier givesUp) {
+    String route = routes.routeTo(gateway);
+    return routes
+        .call(route, gateway, method, request, limit, givesUp)
+        .or(
+            () ->
+                !givesUp.getAsBoolean() && answersByAnotherRoute(gateway, route)
+                    ? call(gateway, method, request, limit, givesUp)
+                    : Optional.empty());
+  }
+
+  private boolean answersByAnotherRoute(String gateway, String failed) {
     try {
-      return client.callUnless(gateway, method, request, limit, TICK, givesUp);
-    } catch (RpcException | SqlException failure) {
-      LOG.debug("no answer to {} from {}", method.name(), gateway, failure);
-      return Optional.empty();
+      if (failed.equals(routes.routeTo(gateway))) {
+        routes.ask(gateway, PROBE, new EmptyMessage(), WORKER_LIMIT);
+      }
+      return !failed.equals(routes.routeTo(gateway));
+    } catch (RpcException | SqlException _) {
+      return false;
     }
   }
 
@@ -124,7 +170,7 @@ public final class GatewayMonitor {
     long sent = System.nanoTime();
     Status status;
     try {
-      status = client.call(gateway, PROBE, new EmptyMessage(), PROBE_LIMIT);
+      status = routes.ask(gateway, PROBE, new EmptyMessage(), PROBE_LIMIT);
     } catch (RuntimeException | VirtualMachineError failure) {
       state.failed(
           failure instanceof RpcException && System.nanoTime() - sent < PROBE_LIMIT.toNanos());

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.lock;
 
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -34,13 +36,16 @@ public final class CommitterElection {
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
   /**
-   * Two gateways that cannot reach each other would take turns without end. So one that was deposed
+   * Two gateways that no route joins would take turns without end. So one that was deposed
    * twice, and got no answer from another keeper in between, does without locks for this long.
    */
   private static final Duration RESTRAINT = Duration.ofSeconds(30);
 
   /** What makes one committer unfit may do so to the next, so the role moves no faster for that. */
   private static final Duration PAUSE_BETWEEN_UNFIT = Duration.ofSeconds(3);
+
+  /** A gateway that takes longer to read and write the catalog would commit no better itself. */
+  private static final Duration PROMPT_CATALOG = Duration.ofMillis(250);
 
   private static final int MAX_KEEPERS_TRIED = 5;
 
@@ -98,6 +103,13 @@ public final class CommitterElection {
         });
   }
 
+  /** Has a worker pass on these calls between gateways that have no link. */
+  public static void relay(RpcServer server, RpcClient client) {
+    GatewayMonitor.relay(server, client);
+    Relay.offer(server, client, LockProtocol.CALL);
+    Relay.offer(server, client, LockProtocol.ANNOUNCE);
+  }
+
   public GatewayMonitor monitor() {
     return monitor;
   }
@@ -134,8 +146,11 @@ public final class CommitterElection {
    */
   public <Q, A> Optional<A> callCommitter(
       LockKeeperTerm term, RpcMethod.Unary<Q, A> method, Q request, Duration limit) {
-    Optional<A> answer =
-        monitor.call(term.gateway(), method, request, limit, () -> isWorthLeaving(term));
+    return noteAnswer(
+        monitor.call(term.gateway(), method, request, limit, () -> isWorthLeaving(term)));
+  }
+
+  private <A> Optional<A> noteAnswer(Optional<A> answer) {
     answer.ifPresent(_ -> awaitsSuccessor = false);
     return answer;
   }
@@ -209,7 +224,10 @@ public final class CommitterElection {
     if (term.equals(LockKeeperTerm.NONE) || term.gateway().equals(self)) {
       return Optional.of(answer(call));
     }
-    return callCommitter(term, LockProtocol.CALL, call, ANSWER_LIMIT);
+    // The keeper knows a repeated or late message by its numbers.
+    return noteAnswer(
+        monitor.callByAnyRoute(
+            term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT, () -> isWorthLeaving(term)));
   }
 
   private LockProtocol.Reply answer(LockProtocol.Call call) {
@@ -231,6 +249,7 @@ public final class CommitterElection {
         return true;
       }
       try {
+        long began = System.nanoTime();
         LockKeeperTerm stored = catalog.lockKeeper().read();
         if (stored.number() > failed.number() && isAlive(stored)) {
           follow(stored);
@@ -242,6 +261,9 @@ public final class CommitterElection {
           return false;
         } else {
           LockKeeperTerm next = new LockKeeperTerm(catalog.newId(), self);
+          if (System.nanoTime() - began > PROMPT_CATALOG.toNanos()) {
+            toleratesUnfitUntil = System.nanoTime() + PAUSE_BETWEEN_UNFIT.toNanos();
+          }
           // The catalog may have been away for a while, and have held up the committer too.
           if (cause != Cause.VERDICT || deservesDeposing(failed)) {
             elected = succeed(stored, next);

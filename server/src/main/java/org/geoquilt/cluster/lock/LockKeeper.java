@@ -76,7 +76,7 @@ final class LockKeeper {
 
   private CompletableFuture<Optional<LockProtocol.Declare>> announce(String gateway) {
     return CompletableFuture.supplyAsync(
-        () -> monitor.call(gateway, LockProtocol.ANNOUNCE, term, ANNOUNCEMENT_LIMIT, () -> false),
+        () -> monitor.callByAnyRoute(gateway, LockProtocol.ANNOUNCE, term, ANNOUNCEMENT_LIMIT, () -> false),
         Thread::startVirtualThread);
   }
 

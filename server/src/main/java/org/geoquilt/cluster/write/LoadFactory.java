@@ -88,4 +88,10 @@ public final class LoadFactory {
     return new Load(
         catalog, snapshot, label, preparation, new RpcTransport(client), room, committers);
   }
+
+  /** Has a worker pass on the calls to the committer, for gateways that have no link to it. */
+  public static void relay(RpcServer server, RpcClient client) {
+    CommitterElection.relay(server, client);
+    RpcCommitters.relay(server, client);
+  }
 }

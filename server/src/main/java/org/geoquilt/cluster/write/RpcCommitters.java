@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
@@ -60,6 +62,12 @@ final class RpcCommitters implements Committers {
 
   RpcCommitters(CommitSchedule own) {
     this.own = own;
+  }
+
+  static void relay(RpcServer server, RpcClient client) {
+    Relay.offer(server, client, COMMIT);
+    Relay.offer(server, client, TURN);
+    Relay.offer(server, client, END_TURN);
   }
 
   void serveOn(RpcServer server, String name, CommitterElection joined) {

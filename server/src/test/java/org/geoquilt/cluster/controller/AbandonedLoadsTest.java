@@ -27,7 +27,7 @@ class AbandonedLoadsTest {
   private final AtomicLong nanos = new AtomicLong();
   private final AbandonedLoads abandoned =
       new AbandonedLoads(
-          new Catalog(ensemble.connect()), GRACE, AbandonedLoads::hasClosedPort, nanos::get);
+          new Catalog(ensemble.connect()), GRACE, nanos::get);
   private final Lease load = joinAndLoad(gateway, 1);
 
   AbandonedLoadsTest() throws IOException {}

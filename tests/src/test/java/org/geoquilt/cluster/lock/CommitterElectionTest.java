@@ -48,9 +48,45 @@ class CommitterElectionTest {
     return cluster.catalog().lockKeeper().read();
   }
 
+  private void silenceEveryRoute(String caller, int gateway) {
+    List.of(caller, "worker-1", "worker-2", "worker-3")
+        .forEach(node -> cluster.cut(node, cluster.gateway(gateway).name(), silence.getLocalPort()));
+  }
+
+  /** The first call through a relay may be too slow, and cost the first gateway its role. */
+  @Test
+  void testGatewaysWithoutALinkShareTheirLocks() throws SQLException {
+    cluster.cut(SECOND, cluster.gateway(1).name(), silence.getLocalPort());
+    cluster.cut(FIRST, cluster.gateway(2).name(), silence.getLocalPort());
+    for (int round = 0; round < 3; round++) {
+      second.run("UPDATE t SET n = n + 1");
+      first.run("UPDATE t SET n = n + 1");
+    }
+
+    for (List<SqlClient> pair : List.of(List.of(first, second), List.of(second, first))) {
+      pair.getFirst().run("BEGIN; UPDATE t SET n = n + 1");
+      assertThat(pair.getLast().failure("SET lock_timeout = '1500ms'; UPDATE t SET n = 0"))
+          .isEqualTo("55P03");
+      pair.getFirst().run("COMMIT");
+    }
+    assertThat(first.run("SELECT n FROM t")).containsExactly("8");
+  }
+
+  @Test
+  void testTransactionOfALostGatewayCommitsIfTheWaiterLeftItsRow() throws SQLException {
+    second.run("BEGIN; UPDATE t SET n = n + 1");
+    silenceEveryRoute(FIRST, 2);
+
+    first.run("SET lock_timeout = '60s'; BEGIN; UPDATE t SET n = n + 10; ROLLBACK");
+    first.run("SET lock_timeout = '60s'; INSERT INTO t VALUES (2, 0); DELETE FROM t WHERE id = 2");
+
+    second.run("COMMIT");
+    assertThat(first.run("SELECT n FROM t")).containsExactly("1");
+  }
+
   @Test
   void testLoadDeposesASilentCommitter() throws SQLException {
-    cluster.cut(SECOND, cluster.gateway(1).name(), silence.getLocalPort());
+    silenceEveryRoute(SECOND, 1);
 
     second.run("INSERT INTO t VALUES (2, 0)");
 
@@ -87,7 +123,7 @@ class CommitterElectionTest {
   @Test
   void testLocksOfALostGatewayGoToAWaiter() throws SQLException {
     second.run("BEGIN; UPDATE t SET n = n + 1");
-    cluster.cut(FIRST, cluster.gateway(2).name(), silence.getLocalPort());
+    silenceEveryRoute(FIRST, 2);
 
     first.run("SET lock_timeout = '60s'; UPDATE t SET n = n + 10");
 
