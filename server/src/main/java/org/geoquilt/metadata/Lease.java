@@ -7,8 +7,8 @@ import org.geoquilt.metadata.proto.CatalogProto;
  * A lease with fencing: the right to change the catalog, for one write in progress or for the
  * controller's term. It ends when it is closed, when a load commits under it, or when its node is
  * cut off for long: after its session, or for a gateway's load once the controller has given that
- * gateway up. A change is fenced by its lease, so none takes effect after that, even if it
- * was sent before.
+ * gateway up. A change is fenced by its lease, so none takes effect after that, even if it was sent
+ * before.
  *
  * <p>A deferred lease is stored only when its id or its entry is first needed, or when it has been
  * open for a second or two. Most small loads end before that, and so cost the catalog no write.

@@ -1,13 +1,13 @@
 package org.geoquilt.metadata;
 
-import java.util.TreeMap;
-import com.google.common.collect.Streams;
 import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -202,7 +202,8 @@ final class Leases {
         .forEach(
             path ->
                 operations.add(
-                    new StoreOperation.Create(path, CatalogEntries.encode(holder), !holder.hasOwner())));
+                    new StoreOperation.Create(
+                        path, CatalogEntries.encode(holder), !holder.hasOwner())));
     // Last, since a server reads its own copy between these steps.
     operations.add(advance(counter, ids));
     return new Draft(lease, operations);

@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.metadata.LeaseOwner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -21,6 +20,7 @@ import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.console.Console;
 import org.geoquilt.metadata.AuditLog;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.LeaseOwner;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.GatewayMetrics;

@@ -80,6 +80,7 @@ final class GatewayReadiness {
     node.server().serve(PING, _ -> new EmptyMessage());
     node.server().serve(FITNESS, _ -> new Fitness(readiness.isFit()));
     node.repeat("probe the catalog and the workers", TICK, readiness::tick);
+    node.watchForPauses();
   }
 
   private boolean isServing() {

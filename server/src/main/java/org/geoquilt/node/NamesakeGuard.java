@@ -1,17 +1,12 @@
 package org.geoquilt.node;
 
-import org.geoquilt.rpc.Ports;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.net.HostAndPort;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
+import org.geoquilt.rpc.Ports;
 
 /**
  * Keeps a copy of a node's directory from taking the place of the running node. A process that

@@ -61,6 +61,7 @@ public final class Node implements AutoCloseable {
   private volatile Optional<String> sickness = Optional.empty();
   private volatile boolean wedged;
   private final IsolationDetector isolation = new IsolationDetector();
+  private final PauseDetector pauses = new PauseDetector(System::nanoTime);
   private final RpcServer server;
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -152,6 +153,11 @@ public final class Node implements AutoCloseable {
     return isolation;
   }
 
+  /** For a gateway: from now on it is not ready while it keeps being stopped. */
+  void watchForPauses() {
+    repeat("watch for pauses", PauseDetector.TICK, pauses::tick);
+  }
+
   public RpcServer server() {
     return server;
   }
@@ -213,6 +219,7 @@ public final class Node implements AutoCloseable {
             .map(why -> "sick: " + why)
             .or(() -> Optional.of(WEDGED).filter(_ -> wedged))
             .or(isolation::whyNotReady)
+            .or(pauses::whyNotReady)
         : Optional.of(IsolationDetector.WITHOUT_CATALOG);
   }
 

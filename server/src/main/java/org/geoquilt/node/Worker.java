@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import org.geoquilt.cluster.write.LoadFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,6 +20,7 @@ import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.RimCache;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.cluster.worker.ThreadLimit;
+import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.monitoring.Metrics;

@@ -1,6 +1,5 @@
 package org.geoquilt.rpc;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

@@ -2,7 +2,6 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.geoquilt.KnownBug;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

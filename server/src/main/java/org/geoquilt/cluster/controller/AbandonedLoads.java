@@ -1,22 +1,16 @@
 package org.geoquilt.cluster.controller;
 
-import org.geoquilt.rpc.Ports;
-import com.google.common.net.HostAndPort;
-import java.io.IOException;
-import java.net.ConnectException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LeaseOwner;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.Ports;
 
 /**
  * Ends the leases of the loads whose gateways are gone, so that their parts can be collected. A
@@ -29,8 +23,7 @@ final class AbandonedLoads {
   private final LongSupplier nanos;
   private final Map<LeaseOwner, Long> absentSince = new HashMap<>();
 
-  AbandonedLoads(
-      Catalog catalog, Duration gracePeriod, LongSupplier nanos) {
+  AbandonedLoads(Catalog catalog, Duration gracePeriod, LongSupplier nanos) {
     this.catalog = catalog;
     this.gracePeriod = gracePeriod;
     this.nanos = nanos;
@@ -70,7 +63,8 @@ final class AbandonedLoads {
         .map(
             member ->
                 !member.isAlive()
-                    && (absence >= gracePeriod.toNanos() || Ports.refusesConnections(member.address())))
+                    && (absence >= gracePeriod.toNanos()
+                        || Ports.refusesConnections(member.address())))
         .orElse(true);
   }
 }

@@ -143,8 +143,7 @@ public final class Controller implements AutoCloseable {
                 }));
     PollInterval trimming = new PollInterval(System::nanoTime);
     AbandonedLoads abandoned =
-        new AbandonedLoads(
-            catalog, settings.gracePeriod(), System::nanoTime);
+        new AbandonedLoads(catalog, settings.gracePeriod(), System::nanoTime);
     controller.repeat(
         "trimmer", () -> controller.ifLeading(() -> trim(catalog, abandoned, trimming)));
     server.serve(WorkerHeat.ASK, _ -> controller.hotRegions.heat());

@@ -1,10 +1,8 @@
 package org.geoquilt.cluster.health;
 
-import java.util.List;
-import org.geoquilt.metadata.Member;
-import org.geoquilt.rpc.Relay;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,7 +10,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Member;
 import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.lock;
 
-import org.geoquilt.rpc.Relay;
-import org.geoquilt.rpc.RpcClient;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -14,6 +12,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.metadata.Member;
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.runtime.Checkpoint;
@@ -36,8 +36,8 @@ public final class CommitterElection {
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
   /**
-   * Two gateways that no route joins would take turns without end. So one that was deposed
-   * twice, and got no answer from another keeper in between, does without locks for this long.
+   * Two gateways that no route joins would take turns without end. So one that was deposed twice,
+   * and got no answer from another keeper in between, does without locks for this long.
    */
   private static final Duration RESTRAINT = Duration.ofSeconds(30);
 

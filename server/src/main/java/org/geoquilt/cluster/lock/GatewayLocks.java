@@ -56,7 +56,10 @@ public final class GatewayLocks {
     otherGateways = () -> catalog.members().gatewaysBeside(gateway);
     keeper =
         new CommitterElection(
-            gateway, catalog, new GatewayMonitor(client, catalog.members()::cached), () -> declaration(open.keySet()));
+            gateway,
+            catalog,
+            new GatewayMonitor(client, catalog.members()::cached),
+            () -> declaration(open.keySet()));
   }
 
   public void serveOn(RpcServer server) {

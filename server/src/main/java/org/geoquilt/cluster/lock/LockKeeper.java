@@ -76,7 +76,9 @@ final class LockKeeper {
 
   private CompletableFuture<Optional<LockProtocol.Declare>> announce(String gateway) {
     return CompletableFuture.supplyAsync(
-        () -> monitor.callByAnyRoute(gateway, LockProtocol.ANNOUNCE, term, ANNOUNCEMENT_LIMIT, () -> false),
+        () ->
+            monitor.callByAnyRoute(
+                gateway, LockProtocol.ANNOUNCE, term, ANNOUNCEMENT_LIMIT, () -> false),
         Thread::startVirtualThread);
   }
 

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.rpc.Relay;
-import org.geoquilt.rpc.RpcClient;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
@@ -13,6 +11,8 @@ import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.cluster.lock.CommitterElection;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.Relay;
+import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 

@@ -26,8 +26,7 @@ class AbandonedLoadsTest {
   private final Catalog gateway = new Catalog(session);
   private final AtomicLong nanos = new AtomicLong();
   private final AbandonedLoads abandoned =
-      new AbandonedLoads(
-          new Catalog(ensemble.connect()), GRACE, nanos::get);
+      new AbandonedLoads(new Catalog(ensemble.connect()), GRACE, nanos::get);
   private final Lease load = joinAndLoad(gateway, 1);
 
   AbandonedLoadsTest() throws IOException {}

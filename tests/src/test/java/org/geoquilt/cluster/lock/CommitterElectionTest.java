@@ -50,7 +50,8 @@ class CommitterElectionTest {
 
   private void silenceEveryRoute(String caller, int gateway) {
     List.of(caller, "worker-1", "worker-2", "worker-3")
-        .forEach(node -> cluster.cut(node, cluster.gateway(gateway).name(), silence.getLocalPort()));
+        .forEach(
+            node -> cluster.cut(node, cluster.gateway(gateway).name(), silence.getLocalPort()));
   }
 
   /** The first call through a relay may be too slow, and cost the first gateway its role. */
