@@ -30,8 +30,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- JUnit tags: "peers" need PostGIS or another program, "slow" take long. `./geoquilt test` has options for both. -->
     <excludedGroups>peers,slow</excludedGroups>
-    <!-- A test may run a whole cluster against deadlines, so each JVM gets eight cores, or all there are. -->
-    <test.forks>0.125C</test.forks>
+    <!-- A test may run a whole cluster against deadlines, so each JVM gets five cores, or all there are. -->
+    <test.forks>0.19C</test.forks>
     <test.options></test.options>
     <!-- What a test prints goes to MODULE/target/surefire-reports/CLASS-output.txt. -->
     <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>

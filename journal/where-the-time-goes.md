@@ -7,3 +7,67 @@
 3. Why does a small load take 0.2 s there, and 0.06 on one machine?
 4. What gives way first beyond Peak: with 600 queries offered, and with joins that nobody tuned for?
 5. Which of these answers change at the full size of 400 workers?
+
+## Method
+
+Gateways record each task, query and epoch for the JDK's Flight Recorder, and `geoquilt bench timeline` reads those files:
+
+    jcmd PID JFR.start name=t settings=none +org.geoquilt.Attempt#enabled=true +org.geoquilt.Query#enabled=true +org.geoquilt.Epoch#enabled=true
+    jcmd PID JFR.dump name=t filename=gateway-1.jfr
+    ./geoquilt bench timeline --from SECONDS --to SECONDS gateway-*.jfr
+
+A *typical* query is the mean of those between the 40th and 60th percentile. A task's time is split into transit (the network and both event loops), queued (until its first turn), CPU, and stalled (later turns, collections, disk, and tasks that it delegated).
+Each machine's `/proc` was read every ten seconds, and every twelfth worker was profiled.
+
+The machines are virtual and shared. A worker has one core and 4 GiB, and the workers lie in three zones, each with a coordinator of two cores. Four gateways and the client have eight cores each.
+A round trip takes at least 2 ms, and passes tunnels that use the nodes' own cores. The host took 4% of the median machine, 20% of the slowest tenth, and 70% of the worst. Every figure is one run.
+
+**The limit.** A warm worker with a production share spends 2 ms on a query of the mix, and 5 on the dearest kinds. A wide query so needs 4 ms at its gateway, 5 in transit, and 6 on the mirror that reads its region: 15 ms, or 25 for the dearest.
+At 200 queries a second the tasks take 40% of each core, of which these machines leave about 60% to tasks. With three mirrors to choose from, the last of 32 or 133 regions should then wait for about three tasks more. That gives about 60 ms for the slowest 1%.
+A small load needs two round trips and two syncs, about 10 ms here.
+
+## The first run on 96 workers
+
+It ran a9f75ac6 at scale 0.24 with seed 71453, for 29 minutes and 68 core-hours. Peak began 33 s after the bulk load, and ran at its full rates for ten minutes.
+
+**Peak collapsed in its first seconds, and stayed so.** It answered 25 of 200 queries a second, where release 0.4 had answered 76 in runs of a minute, on other machines and another seed.
+No request failed, and none of 132,326 writes was lost, doubled, torn or unseen. **No answer was checked:** the check of the samples did not end before the machines were given back.
+
+| ms, at the gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, typical | 10 | 2 | 22 | 24 | 24 | 5, 2, 8, 6 | |
+| `viewport`, slowest 1% | 30 | 108 | 804 | 817 | 817 | | 59, 102, 25, 462 |
+| `recolonisation`, typical | 15 | 12,943 | 13,006 | 13,397 | 19,436 | 6, 12, 14, 57 | 21, 5,296, 20, 1,083 |
+| `reburns`, typical | 25 | 13,146 | 13,358 | 14,329 | 23,772 | 6, 8, 26, 243 | 11, 5,616, 54, 4,423 |
+| `reburns`, slowest 1% | 60 | 12,956 | 13,295 | 16,995 | 78,283 | 5, 96, 42, 814 | 9, 753, 214, 64,351 |
+| a correction's lookup, typical | 10 | 1 | 11 | 36 | 116 | 6, 2, 1, 2 | 35, 54, 2, 24 |
+
+The client's waits were longer still, since all its 400 connections hung on wide queries, and windows queued behind them. The feed's p99 was 0.6 to 15 s, the corrections' 1.1 to 2.4 s, and the late loads' 1.4 to 3.1 s.
+
+| an epoch, ms | waiting for the one before | half of the workers replied | 90% | two of every three | the catalog |
+|---|--:|--:|--:|--:|--:|
+| median | 51 | 13 | 34 | 57 | 19 |
+| slowest 1% | 286 | 98 | 163 | 256 | 234 |
+
+| % of a core, over the ten minutes | Java | tunnels and other programs | taken by the host | idle | disk busy |
+|---|--:|--:|--:|--:|--:|
+| the idlest 90% of the workers | 42 | 15 | 8 | 35 | 2 |
+| the busiest | 53 | 26 | 19 | 2 | 2 |
+
+**Why the last were last.** It was more work, and then waiting for others; no machine failed.
+
+1. One group of mirrors was last in most slow queries, and had no idle time. Its tasks' CPU time read only 0.27 to 0.44 of a core, since messages took the rest, so the balancer underrated it.
+2. Every load of burns spoiled the rims. A task of a chain of shapes then sent 7 remote probes, and 25 to 34 in the hot group, each of which queued at a neighbour. The mending of the rims competed with those probes.
+3. The data aged. Late loads, merges and moves left six large segments of sightings and twenty of burns on a worker. With no write running, `land_use` cost a task 29 ms in place of 0.65, since a ninth of its rows had no rollup, and `reburns` 19 in place of 5.
+4. The two moves took 165 and 195 s, copied 4% and 9% of the rows, and left more such segments. Another group was the hottest afterwards.
+5. In the first minute, dozens of tasks each scanned all rows for the same missing rollup.
+
+| afterwards, on the aged cluster | queries a second | p99, s |
+|---|--:|--:|
+| 200 offered, without any write | 37 | unanswered |
+| 40 analysts and late loads (release 0.4, fresh: 216 and 0.88) | 75 | 3.1 |
+| 40 analysts with joins that nobody tuned for (release 0.4: 7.9 and 19) | 4.5 | 56 |
+
+So more load still gave fewer answers. The bulk load took 464 s, of which 190 were spent waiting for one gateway whose host took half of its cores.
+
+**Wrong guesses.** We had expected one hot region, and had built moves for it. Every earlier run had lasted a minute at most, so nobody had seen what ten minutes of writes do to a worker. A trial on one worker must now age it first.
