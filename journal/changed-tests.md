@@ -528,3 +528,5 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `CommitterElectionTest` | Two tests silence a gateway for the workers too, and not only for the other gateway. | They are as strict. One dead link no longer makes a gateway silent, and a new test demands that. |
 | `LeaseRenewalTest.testLoadGoesOnIfNobodyHasCollectedItsPart` | It is no longer a known bug, and its node has joined as a gateway. | It is stricter, since it also checks that the part is safe from collection. |
 | `RetiredLogTest` | It follows a signature. | It is as strict. |
+| the outage `hot-group`, now `bench/hot-group` | It forbids moves by work while it takes its baseline, since those now come within 20 s and would count as no gain. | Its limits, workload and times are the same. Its crowd of 400 clients now always meets the uncured region. |
+| `IdleCoresTest` | A rehearsal needs half of the processors idle, and not an eighth. | It is as strict, about the new rule. |

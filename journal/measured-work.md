@@ -5,6 +5,8 @@ Placement balanced a guess that was made once, from the rows. Work could move on
 
 ## The design
 
+[A later entry](relief-in-seconds.md) changed what counts as hot, and how soon shards move.
+
 | step | where | rule |
 |---|---|---|
 | Counting | `KeyProfiler.drain` | Every few seconds each worker tells the controller its tasks' CPU time. That costs nothing. |

@@ -95,7 +95,8 @@ public final class Worker {
                 node.client(),
                 node.catalog()::latest));
     node.repeatRarely("save indexes", SWEEP_PAUSE, warmUp::saveIndexes);
-    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp));
+    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp))
+        .hurryMovesWhile(tasks::isOverloaded);
     StaggeredMerges turns =
         StaggeredMerges.serve(
             node.server(),

@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.placement;
 
+import com.google.common.math.Quantiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,17 @@ public final class MeasuredWork {
   /** No worker counts as more than so many times faster or slower than the median one. */
   private static final double MOST_SPEED = 2;
 
+  /**
+   * The same for the part of a core that its tasks get. An overloaded worker loses much of that to
+   * its own queue and calls, and has it back once it is relieved.
+   */
+  private static final double MOST_YIELD = 1.5;
+
+  /**
+   * So much time is added to a worker's as a task at full speed, since an idle one tells little.
+   */
+  private static final double PRIOR_OF_YIELD_SECONDS = 0.1;
+
   /** The recorded weights count as much as traces of this many seconds do. */
   private static final double PRIOR_SECONDS = 0.01;
 
@@ -30,6 +42,7 @@ public final class MeasuredWork {
 
   private final Map<String, WorkProfile> profiles;
   private final double medianCalibration;
+  private final double medianYield;
 
   /** There must be a profile of every worker that holds tiles. */
   public MeasuredWork(Map<String, WorkProfile> profiles) {
@@ -41,6 +54,14 @@ public final class MeasuredWork {
             .sorted()
             .toArray();
     medianCalibration = calibrations.length == 0 ? 0 : calibrations[calibrations.length / 2];
+    medianYield =
+        Quantiles.median().compute(profiles.values().stream().map(MeasuredWork::yieldOf).toList());
+  }
+
+  /** Returns the CPU time that a task gets for each second that it holds a core. */
+  private static double yieldOf(WorkProfile profile) {
+    return (profile.cpuSeconds() + PRIOR_OF_YIELD_SECONDS)
+        / (profile.busySeconds() + PRIOR_OF_YIELD_SECONDS);
   }
 
   private double speed(WorkProfile profile) {
@@ -51,7 +72,22 @@ public final class MeasuredWork {
 
   /** Returns the work that these workers can do between them. */
   double capacity(List<String> workers) {
-    return workers.stream().map(profiles::get).mapToDouble(one -> one.cores() * speed(one)).sum();
+    return workers.stream().map(profiles::get).mapToDouble(this::capacity).sum();
+  }
+
+  private double capacity(WorkProfile profile) {
+    return profile.cores()
+        * speed(profile)
+        * Math.clamp(yieldOf(profile) / medianYield, 1 / MOST_YIELD, MOST_YIELD);
+  }
+
+  /** Whether all replicas of some keys have been overloaded, so that every wide query waits. */
+  public boolean isUrgent(Layout layout) {
+    return layout.replicaSets().stream()
+        .anyMatch(
+            set ->
+                set.replicas().stream()
+                    .allMatch(worker -> profiles.get(worker).crowd() > WorkProfile.MOST_CROWD));
   }
 
   /**
@@ -90,7 +126,8 @@ public final class MeasuredWork {
     double placed = Arrays.stream(traced).sum();
     double open = Math.max(0, profile.tracedSeconds() - placed) + PRIOR_SECONDS;
     double weight = tiles.stream().mapToDouble(Tile::weight).sum();
-    double total = profile.utilisation() * profile.cores() * speed(profile);
+    double total =
+        profile.seconds() > 0 ? profile.cpuSeconds() / profile.seconds() * speed(profile) : 0;
     for (int at = 0; at < traced.length; at++) {
       Tile tile = tiles.get(at);
       work[layout.indexOf(tile.cell().firstKey())] +=

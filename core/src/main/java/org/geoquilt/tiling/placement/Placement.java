@@ -44,6 +44,11 @@ public final class Placement {
   /** The same for moving shards by measured work. */
   private static final double MOST_LOAD_BY_WORK = 1.05;
 
+  /**
+   * The same while a region is overloaded. The move then takes only what it must, and ends soon.
+   */
+  private static final double MOST_LOAD_IN_A_HURRY = 1.2;
+
   /** Shards move by measured work only if that takes this part off the greatest load. */
   private static final double LEAST_RELIEF = 0.04;
 
@@ -141,9 +146,16 @@ public final class Placement {
     FailureDomains domains = new FailureDomains(hosts);
     Placement placement =
         new Placement(current, new MirrorGroups(current, domains), tiles, stored, stored);
-    double before = placement.byWork(placement.cutter.lasting(tiles), work, false).greatestLoad();
+    double before =
+        placement
+            .byWork(placement.cutter.lasting(tiles), work, Double.POSITIVE_INFINITY)
+            .greatestLoad();
+    double mostLoad =
+        work.isUrgent(current)
+            ? Math.clamp((1 + before) / 2, MOST_LOAD_BY_WORK, MOST_LOAD_IN_A_HURRY)
+            : MOST_LOAD_BY_WORK;
     Candidate after =
-        placement.amended(shards -> placement.byWork(shards, work, true), MOST_LOAD_BY_WORK);
+        placement.amended(shards -> placement.byWork(shards, work, mostLoad), mostLoad);
     if (after.greatestLoad > (1 - LEAST_RELIEF) * before) {
       return current;
     }
@@ -155,17 +167,14 @@ public final class Placement {
         : target;
   }
 
-  private GainLoss byWork(List<int[]> shards, MeasuredWork work, boolean levels) {
+  private GainLoss byWork(List<int[]> shards, MeasuredWork work, double mostLoad) {
     List<List<String>> holders = holders(shards);
     double[] weights = sums(shards, tile -> WorkWeights.workOf(tiles.tiles().get(tile)));
     AffinityGraph coarse =
         graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
     int[] before = holders.stream().mapToInt(groups::holding).toArray();
     GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, before, work::capacity);
-    if (levels) {
-      WorkLeveller.level(
-          coarse, regions, sums(shards, tile -> storedByTile[tile]), MOST_LOAD_BY_WORK);
-    }
+    WorkLeveller.level(coarse, regions, sums(shards, tile -> storedByTile[tile]), mostLoad);
     return regions;
   }
 

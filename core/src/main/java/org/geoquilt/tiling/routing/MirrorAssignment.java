@@ -32,6 +32,9 @@ final class MirrorAssignment {
   /** Estimates are too rough for a smaller gain. A cold mirror, say, is slow to begin any piece. */
   private static final double LEAST_GAIN = 1.0 / 8;
 
+  /** Some of a task's delay grows with its size, as when it waits for other workers. */
+  private static final double PART_OF_DELAY = 0.5;
+
   private static final int FITTING_ROUNDS = 8;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
@@ -197,10 +200,12 @@ final class MirrorAssignment {
   }
 
   /**
-   * A query ends with its dearest set, so others need not end before. A guess says no such thing.
+   * A query ends with its dearest set, or with the task that meets a queue or a pause, so others
+   * need not end before. Each further worker is one more that may pause. A guess says no such
+   * thing.
    */
   private double soonestEnd() {
-    double soonest = 0;
+    double soonest = PART_OF_DELAY * terms.delayMillis();
     for (Work each : work) {
       if (!each.isMeasured()) {
         return 0;

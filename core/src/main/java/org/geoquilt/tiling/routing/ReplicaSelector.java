@@ -34,11 +34,13 @@ public final class ReplicaSelector {
    * @param compactWeight keys of no more weight than this go to as few workers as can read them
    * @param millisPerShare what this kind of plan takes a worker for an even share of all keys, or
    *     NaN
+   * @param delayMillis how long the slowest task of such a query usually waits, beside its CPU time
    */
   public record Terms(
       Function<String, ReplicaLoad> loads,
       double compactWeight,
-      ToDoubleFunction<String> millisPerShare) {
+      ToDoubleFunction<String> millisPerShare,
+      double delayMillis) {
     /** This work, in points, costs about as much as starting one more task. */
     private static final double TASK_WEIGHT = 100_000;
 
@@ -46,6 +48,13 @@ public final class ReplicaSelector {
 
     public Terms(Function<String, ReplicaLoad> loads, double compactWeight) {
       this(loads, compactWeight, _ -> Double.NaN);
+    }
+
+    public Terms(
+        Function<String, ReplicaLoad> loads,
+        double compactWeight,
+        ToDoubleFunction<String> millisPerShare) {
+      this(loads, compactWeight, millisPerShare, 0);
     }
   }
 

@@ -7,6 +7,9 @@ import java.util.List;
  *
  * @param seconds the length of the period
  * @param cpuSeconds of all tasks
+ * @param busySeconds for which tasks held a core. It is more than their CPU time where calls, the
+ *     collector, other processes or a machine's host take that core meanwhile
+ * @param waitedSeconds for which tasks were ready and had no core, added up
  * @param tracedSeconds of the tasks that were traced, which are a random few
  * @param places where the traced tasks spent their time, in seconds. It lacks the time that they
  *     spent on no particular rows
@@ -16,6 +19,8 @@ import java.util.List;
 public record WorkProfile(
     double seconds,
     double cpuSeconds,
+    double busySeconds,
+    double waitedSeconds,
     double tracedSeconds,
     Sample places,
     int cores,
@@ -23,9 +28,17 @@ public record WorkProfile(
   /** A region has about 150 tiles, so this gives each several keys from each mirror. */
   public static final int MOST_KEYS = 1024;
 
-  /** Returns the part of its cores' time that the tasks used. */
+  /** With more tasks than this waiting for each core, a worker is overloaded. */
+  public static final double MOST_CROWD = 4;
+
+  /** Returns the part of the time for which its cores had a task. It is 1 if tasks always wait. */
   public double utilisation() {
-    return seconds > 0 ? cpuSeconds / seconds / cores : 0;
+    return seconds > 0 ? Math.min(1, busySeconds / seconds / cores) : 0;
+  }
+
+  /** Returns how many tasks waited for each core, on average. */
+  public double crowd() {
+    return seconds > 0 ? waitedSeconds / seconds / cores : 0;
   }
 
   /** Returns an exponentially decaying sum, in which this period counts for a part of itself. */
@@ -39,6 +52,8 @@ public record WorkProfile(
     return new WorkProfile(
         kept * seconds + next.seconds,
         kept * cpuSeconds + next.cpuSeconds,
+        kept * busySeconds + next.busySeconds,
+        kept * waitedSeconds + next.waitedSeconds,
         kept * tracedSeconds + next.tracedSeconds,
         Sample.merge(List.of(places.times(kept), next.places)).thinned(MOST_KEYS),
         next.cores,

@@ -85,6 +85,18 @@ class MeasuredWorkTest {
     assertThat(work.busiest(follow(before, work, 1))).isLessThan(1.1);
   }
 
+  @Test
+  void testGroupWhoseCoresAreTakenAwayGetsLess() {
+    Layout before = fresh(24);
+    List<String> robbed = before.replicaSets().getFirst().replicas();
+    SimulatedWork work = new SimulatedWork(ROWS, _ -> 1);
+    MeasuredWork measured = work.measure(before, random, worker -> robbed.contains(worker) ? 2 : 1);
+
+    Layout after = Placement.follow(before, ROWS, measured, hosts, 0);
+
+    assertThat(work.loads(after).get(robbed.getFirst())).isBetween(0.6, 0.8);
+  }
+
   /** One region is idle, so it would take nearly a region's rows more if it could. */
   @Test
   void testNoRegionTakesTooManyRows() {

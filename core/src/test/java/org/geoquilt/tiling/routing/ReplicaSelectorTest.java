@@ -175,9 +175,21 @@ class ReplicaSelectorTest {
     assertThat(readersOfMany(1, _ -> 2)).hasSize(32);
   }
 
+  @Test
+  void testNoRegionIsCutThatEndsBeforeTheUsualStraggler() {
+    assertThat(readersOfMany(0, _ -> 5, 2)).hasSize(96);
+    assertThat(readersOfMany(0, _ -> 5, 60)).hasSize(32);
+    assertThat(readersOfMany(0, worker -> worker.matches("w[345]") ? 24 : 5, 60)).hasSize(34);
+  }
+
   private static Set<String> readersOfMany(double crowd, ToDoubleFunction<String> millisPerShare) {
+    return readersOfMany(crowd, millisPerShare, 0);
+  }
+
+  private static Set<String> readersOfMany(
+      double crowd, ToDoubleFunction<String> millisPerShare, double delayMillis) {
     Layout layout = mirrored(32);
-    Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, crowd), 0, millisPerShare);
+    Terms terms = new Terms(_ -> new ReplicaLoad(0, 1, crowd), 0, millisPerShare, delayMillis);
     return ReplicaSelector.divide(layout, KeyRanges.ALL, layout.workers(), Map.of(), terms)
         .shares()
         .keySet();

@@ -156,7 +156,8 @@ public final class Controller implements AutoCloseable {
   private void surveyWork(PeerRoutes routes, PollInterval interval) {
     List<String> workers =
         catalog.members().workers().stream().filter(fanOut::isPresent).map(Member::name).toList();
-    if (interval.isDue(workers.size())) {
+    // A report is cheap, and an overload must be noticed soon.
+    if (interval.isDue(workers.size() / 4)) {
       WorkReport.Request request = new WorkReport.Request(hotRegions.wantsTraces());
       hotRegions.hear(
           catalog.layout(),

@@ -22,16 +22,17 @@ import org.geoquilt.tiling.sampling.WorkProfile;
  *
  * <p>A set of replicas runs up a debt while its workers are busier than the others, and pays it off
  * while they are not. Shards move when a debt reaches a price. So a gross imbalance is mended
- * sooner than a slight one, and a burst or an idle cluster never. Each attempt doubles the price
- * for a while, so traffic that wanders cannot keep the shards moving. Thread-safe. See
+ * sooner than a slight one, and a burst or an idle cluster never. Replicas that all have a crowd of
+ * tasks waiting hold up every wide query, so their time counts several times. Each attempt doubles
+ * the price for a while, so traffic that wanders cannot keep the shards moving. Thread-safe. See
  * journal/measured-work.md.
  */
 final class HotRegions {
   /** Replicas run up a debt above this multiple of the mean utilisation. */
-  private static final double MOST_LOAD = 1.1;
+  private static final double MOST_LOAD = 1.15;
 
   /** Below this utilisation, tasks seldom wait for each other. */
-  private static final double LEAST_UTILISATION = 0.2;
+  private static final double LEAST_UTILISATION = 0.3;
 
   /** In seconds of each core. It is about what a move costs its workers in copies and indexes. */
   private static final double PRICE = 8;
@@ -47,7 +48,15 @@ final class HotRegions {
    */
   private static final Duration LEAST_HOT = Duration.ofSeconds(90);
 
-  private static final Duration LEAST_TRACED = Duration.ofSeconds(10);
+  /**
+   * Clients without think time always overload some group, so it must be this far above the mean.
+   */
+  private static final double URGENT_LOAD = 1.5;
+
+  /** A second counts so many times for such replicas if they are all overloaded. */
+  private static final double URGENCY = 6;
+
+  private static final Duration LEAST_TRACED = Duration.ofSeconds(8);
 
   /** After a move, workers build what they derive from their new rows. That is no lasting work. */
   private static final Duration SETTLING = Duration.ofSeconds(10);
@@ -73,6 +82,8 @@ final class HotRegions {
   private double hotSeconds;
 
   private double attempts;
+  private boolean isUrgent;
+  private boolean wasTypical = true;
 
   HotRegions(LongSupplier nanos) {
     this.nanos = nanos;
@@ -82,7 +93,8 @@ final class HotRegions {
 
   /** Whether the workers should trace their tasks, since a move may soon be due. */
   synchronized boolean wantsTraces() {
-    return greatestDebt() > TRACED_DEBT * price() && 3 * hotSeconds > 2.0 * LEAST_HOT.toSeconds();
+    return greatestDebt() > TRACED_DEBT * price()
+        && (isUrgent || 3 * hotSeconds > 2.0 * LEAST_HOT.toSeconds());
   }
 
   /** Takes the reports that were asked for under this layout. */
@@ -96,10 +108,15 @@ final class HotRegions {
       holdings = layout.rangesByWorker();
       settledAt = now + SETTLING.toNanos();
     }
+    boolean hadTypical = wasTypical;
+    wasTypical = areTypical(layout, reports);
     if (now - settledAt < 0
         || seconds > (double) LONGEST_REPORT.toSeconds()
-        || !areTypical(layout, reports)) {
+        || !(wasTypical || hadTypical)) {
       forget();
+      return;
+    } else if (!wasTypical) {
+      // Among hundreds of workers, one report is often late.
       return;
     }
     double kept = kept(seconds, HALF_LIFE_OF_PROFILES);
@@ -107,21 +124,29 @@ final class HotRegions {
         (worker, report) ->
             profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
-    double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * utilisation(layout.workers()));
+    double mean = utilisation(layout.workers());
+    double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * mean);
     debts
         .keySet()
         .retainAll(
             layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet()));
+    isUrgent = false;
     for (ReplicaSet set : layout.replicaSets()) {
+      double excess = utilisation(set.replicas()) - limit;
+      boolean overloaded =
+          utilisation(set.replicas()) > Math.max(limit, URGENT_LOAD * mean)
+              && set.replicas().stream()
+                  .allMatch(one -> reports.get(one).profile().crowd() > WorkProfile.MOST_CROWD);
+      isUrgent |= overloaded;
       double debt = debts.getOrDefault(set.replicas(), 0.0);
       debts.put(
           set.replicas(),
-          Math.clamp(debt + seconds * (utilisation(set.replicas()) - limit), 0, 2 * price()));
+          Math.clamp(debt + seconds * excess * (overloaded ? URGENCY : 1), 0, 2 * price()));
     }
     boolean isAnyHot =
         debts.keySet().stream()
             .anyMatch(set -> debts.get(set) > NOTABLE_DEBT && utilisation(set) > limit);
-    hotSeconds += isAnyHot ? seconds : -seconds;
+    hotSeconds += isUrgent ? URGENCY * seconds : isAnyHot ? seconds : -seconds;
     hotSeconds = Math.clamp(hotSeconds, 0, 1.5 * LEAST_HOT.toSeconds());
   }
 
@@ -167,7 +192,8 @@ final class HotRegions {
 
   /** Returns the work under this layout if a move is due. */
   synchronized Optional<MeasuredWork> due(Layout layout) {
-    return greatestDebt() >= price()
+    return wasTypical
+            && greatestDebt() >= price()
             && hotSeconds >= (double) LEAST_HOT.toSeconds()
             && tracedSeconds >= (double) LEAST_TRACED.toSeconds()
             && nanos.getAsLong() - heardAt <= LONGEST_REPORT.toNanos()

@@ -240,6 +240,10 @@ final class Dispatch implements BatchSource {
     routing.completed(winner, template.narrow());
 
     stopRivals(winner);
+    // A stream's tasks wait for their reader, which no routing changes.
+    if (running.isEmpty() && !template.streams()) {
+      routing.allCompleted();
+    }
   }
 
   private void stopRivals(TaskAttempt winner) {

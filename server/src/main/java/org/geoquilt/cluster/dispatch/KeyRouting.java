@@ -40,6 +40,7 @@ final class KeyRouting {
   private final PeerMonitor peers;
   private Layout layout;
   private boolean steady;
+  private double longestDelayMillis;
   private PlanCosts.OfKind costs = new PlanCosts.OfKind();
 
   KeyRouting(Layout layout, double compactWeight, PeerMonitor peers) {
@@ -61,9 +62,16 @@ final class KeyRouting {
   void completed(TaskAttempt attempt, boolean narrow) {
     TaskEstimate estimate = attempt.estimate();
     costs.add(attempt.worker, attempt.cpuMillis() / estimate.shares());
+    longestDelayMillis =
+        Math.max(longestDelayMillis, attempt.durationNanos() / 1e6 - attempt.cpuMillis());
     if (estimate.isMeasured() && !narrow) {
       peers.took(attempt.worker, attempt.cpuMillis(), estimate.millis());
     }
+  }
+
+  /** Says that every key has been answered. */
+  void allCompleted() {
+    costs.addDelay(longestDelayMillis);
   }
 
   /** Divides the same keys alike from now on, however busy the workers are. */
@@ -91,7 +99,11 @@ final class KeyRouting {
     Terms terms =
         steady
             ? Terms.USUAL
-            : new Terms(peers.loads(choosesFreely()), compactWeight, costs::millisPerShare);
+            : new Terms(
+                peers.loads(choosesFreely()),
+                compactWeight,
+                costs::millisPerShare,
+                costs.delayMillis());
     return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
   }
 

@@ -26,6 +26,9 @@ public final class PlanCosts {
   private static final int MOST_KINDS = 256;
   private static final double WEIGHT_OF_LATEST = 0.25;
 
+  /** Cuts should not come and go with each pause. */
+  private static final double WEIGHT_OF_LATEST_DELAY = 1.0 / 16;
+
   private final Cache<Integer, OfKind> kinds =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -36,6 +39,17 @@ public final class PlanCosts {
   /** The moving averages of one kind of plan. */
   static final class OfKind {
     private final Map<String, Double> byWorker = new ConcurrentHashMap<>();
+
+    private volatile double delayMillis;
+
+    /** Takes the longest time that any task of one query has spent on other things than its CPU. */
+    synchronized void addDelay(double millis) {
+      delayMillis += WEIGHT_OF_LATEST_DELAY * (millis - delayMillis);
+    }
+
+    double delayMillis() {
+      return delayMillis;
+    }
 
     void add(String worker, double millisPerShare) {
       byWorker.merge(

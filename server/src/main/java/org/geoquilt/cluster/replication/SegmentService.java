@@ -80,6 +80,7 @@ public final class SegmentService implements AutoCloseable {
   private final PeerRoutes peers;
   private final WarmUpListener warmUp;
   private final BooleanSupplier coresAreBusy;
+  private volatile BooleanSupplier isOverloaded = () -> false;
   private final LongAdder fetchedBytes = new LongAdder();
   private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
   private final ExecutorService exporters = threads("export-", EXPORTING_THREADS);
@@ -282,10 +283,17 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
+  /** A move is what ends an overload, so its copies do not give way to queries during one. */
+  public void hurryMovesWhile(BooleanSupplier overloaded) {
+    isOverloaded = overloaded;
+  }
+
   private EmptyMessage exportLayer(
       SegmentProtocol.LayerShare share,
       IncomingCall<SegmentProtocol.LayerShare, SegmentProtocol.LayerChunk> call) {
-    Runnable pause = share.throttled() ? new BackgroundThrottle(coresAreBusy) : () -> {};
+    Runnable pause =
+        new BackgroundThrottle(
+            () -> share.throttled() && coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean());
     LayerTransfer.send(store, share, call::send, pause);
     return new EmptyMessage();
   }

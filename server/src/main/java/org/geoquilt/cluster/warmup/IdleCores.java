@@ -16,25 +16,25 @@ public final class IdleCores {
   private static final String AFFINITY = "Cpus_allowed:";
 
   /** Clock ticks of some processors, added up. */
-  record Ticks(int cores, long idle, long all) {
+  record Ticks(long idle, long all) {
     /** Reads the lines of {@code /proc/stat} that belong to the processors in a mask. */
     static Ticks of(List<String> statistics, BigInteger allowed) {
-      Ticks sum = new Ticks(0, 0, 0);
+      Ticks sum = new Ticks(0, 0);
       for (String line : statistics) {
         List<String> fields = Splitter.on(' ').splitToList(line);
         if (fields.getFirst().matches("cpu\\d+")
             && allowed.testBit(Integer.parseInt(fields.getFirst().substring(3)))) {
           long[] ticks = fields.stream().skip(1).limit(8).mapToLong(Long::parseLong).toArray();
           long all = Arrays.stream(ticks).sum();
-          sum = new Ticks(sum.cores + 1, sum.idle + ticks[3] + ticks[4], sum.all + all);
+          sum = new Ticks(sum.idle + ticks[3] + ticks[4], sum.all + all);
         }
       }
       return sum;
     }
 
-    /** Whether half a core, and an eighth of all cores, has been idle since then. */
+    /** Whether half of their time has been idle since then. */
     boolean wasSpareSince(Ticks earlier) {
-      return (idle - earlier.idle) * cores >= Math.max(0.5, cores / 8.0) * (all - earlier.all);
+      return 2 * (idle - earlier.idle) >= all - earlier.all;
     }
   }
 

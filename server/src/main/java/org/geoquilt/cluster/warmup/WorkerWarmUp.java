@@ -62,7 +62,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /** A client is waiting, so made-up queries get a second for so many new bytes, up to a limit. */
   private static final long BYTES_FOR_A_SECOND = 64 << 20;
 
-  private static final Duration GUESSING_LIMIT = Duration.ofSeconds(8);
+  private static final Duration GUESSING_LIMIT = Duration.ofSeconds(20);
 
   /** After a restart of the whole cluster, queries that were waiting arrive within this time. */
   private static final Duration START_OF_TRAFFIC = Duration.ofSeconds(10);

@@ -15,6 +15,7 @@ final class CpuSpeed {
   private double recentWallNanos;
   private double recentCpuNanos;
   private long totalCpuNanos;
+  private long totalWallNanos;
   private long updated = System.nanoTime();
 
   synchronized void record(long wallNanos, long cpuNanos, long now) {
@@ -22,6 +23,7 @@ final class CpuSpeed {
     recentWallNanos += (double) wallNanos;
     recentCpuNanos += (double) cpuNanos;
     totalCpuNanos += cpuNanos;
+    totalWallNanos += wallNanos;
   }
 
   /** See {@code WorkerLoad.slowness}. */
@@ -32,6 +34,10 @@ final class CpuSpeed {
 
   synchronized long totalCpuNanos() {
     return totalCpuNanos;
+  }
+
+  synchronized long totalWallNanos() {
+    return totalWallNanos;
   }
 
   private void decay(long now) {

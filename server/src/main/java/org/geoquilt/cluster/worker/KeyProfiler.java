@@ -44,7 +44,7 @@ final class KeyProfiler {
   private long tracedNanos;
   private long tasks;
   private long drainedAt = System.nanoTime();
-  private long drainedCpuNanos;
+  private TaskScheduler.Totals drained = new TaskScheduler.Totals(0, 0, 0);
 
   /** The mean CPU time of a task before the last drain, or 0 if no task is to be traced. */
   private double tracedTaskNanos;
@@ -170,23 +170,25 @@ final class KeyProfiler {
   /**
    * Returns the profile since the last call.
    *
-   * @param cpuNanos of all tasks since the worker started
+   * @param totals of all tasks since the worker started
    * @param traces whether to trace tasks from now on
    */
-  synchronized WorkProfile drain(long cpuNanos, boolean traces) {
+  synchronized WorkProfile drain(TaskScheduler.Totals totals, boolean traces) {
     long now = System.nanoTime();
-    double used = (double) (cpuNanos - drainedCpuNanos);
+    double used = (double) (totals.cpu() - drained.cpu());
     WorkProfile profile =
         new WorkProfile(
             (now - drainedAt) / 1e9,
             used / 1e9,
+            (totals.busy() - drained.busy()) / 1e9,
+            (totals.waited() - drained.waited()) / 1e9,
             tracedNanos / 1e9,
             takeSamples(),
             cores,
             calibrations.size() < 3 ? 0 : Quantiles.median().compute(calibrations.toLongArray()));
     tracedTaskNanos = traces ? used / Math.max(1, tasks) : 0;
     drainedAt = now;
-    drainedCpuNanos = cpuNanos;
+    drained = totals;
     tracedNanos = 0;
     tasks = 0;
     if (profile.calibrationNanos() > 0) {

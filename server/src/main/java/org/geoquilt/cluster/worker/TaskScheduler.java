@@ -48,7 +48,18 @@ final class TaskScheduler {
   private final FairQueue<TaskHandle> ready;
   private final List<TaskHandle> running = new ArrayList<>();
   private int overrunning;
+  private int waiting;
+  private long waitingSince;
+  private long waitedNanos;
   private DiskHealth disk = DiskHealth.SOUND;
+
+  /**
+   * What all tasks so far have had, in nanoseconds.
+   *
+   * @param busy the time for which they held a core
+   * @param waited the time for which they were ready, and had none
+   */
+  record Totals(long cpu, long busy, long waited) {}
 
   TaskScheduler(int cores, MemoryBudget memory) {
     this(
@@ -328,6 +339,17 @@ final class TaskScheduler {
     return cpuSpeed.totalCpuNanos();
   }
 
+  synchronized Totals totals() {
+    countWaiting(System.nanoTime());
+    return new Totals(cpuSpeed.totalCpuNanos(), cpuSpeed.totalWallNanos(), waitedNanos);
+  }
+
+  private void countWaiting(long now) {
+    waitedNanos += waiting * (now - waitingSince);
+    waitingSince = now;
+    waiting = ready.size();
+  }
+
   private synchronized TaskHandle leaveCore(TaskHandle handle) {
     running.remove(handle);
     return fillFreeCore();
@@ -335,8 +357,9 @@ final class TaskScheduler {
 
   /** The task that now has a core, which the caller must wake, or null. */
   private TaskHandle fillFreeCore() {
-    FairQueue.Entry<TaskHandle> next =
-        running.size() < runningLimit() ? ready.poll(System.nanoTime()) : null;
+    long now = System.nanoTime();
+    FairQueue.Entry<TaskHandle> next = running.size() < runningLimit() ? ready.poll(now) : null;
+    countWaiting(now);
     if (next == null) {
       return null;
     }

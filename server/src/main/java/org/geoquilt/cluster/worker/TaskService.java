@@ -40,6 +40,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.disk.DiskHealth;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.tiling.sampling.WorkProfile;
 
 /** The task endpoint: a worker's service that runs tasks on the segments in its store. */
 public final class TaskService {
@@ -128,7 +129,7 @@ public final class TaskService {
         WorkReport.ASK,
         request ->
             new WorkReport(
-                profiler.drain(scheduler.cpuNanos(), request.traces()),
+                profiler.drain(scheduler.totals(), request.traces()),
                 !slowStart.isMostlyOver(System.nanoTime())));
     server.serveDetached(Task.RUN, this::queue);
     server.serve(WorkerStatus.ASK, _ -> new WorkerStatus(load(), scheduler.cpuNanos()));
@@ -155,6 +156,11 @@ public final class TaskService {
   /** Whether every core has a task. */
   public boolean isBusy() {
     return scheduler.isFull();
+  }
+
+  /** Whether so many tasks wait that only giving rows away will help. */
+  public boolean isOverloaded() {
+    return scheduler.queue() > WorkProfile.MOST_CROWD;
   }
 
   /** What the tasks of queries have used so far. */

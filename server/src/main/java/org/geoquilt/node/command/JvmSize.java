@@ -8,8 +8,9 @@ import org.geoquilt.storage.buffer.BufferPool;
  * The heap and the processors of one node, and the options of a JVM that keeps to them.
  *
  * @param share the node's part of its machine's memory, for the heap and all else
+ * @param isAlone whether that is the whole machine
  */
-public record JvmSize(MemorySize heap, int threads, MemorySize share) {
+public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean isAlone) {
   /** What a busy JVM takes beside its heap, in MiB: code, classes, stacks and network buffers. */
   private static final long BESIDE_HEAP = 192;
 
@@ -37,7 +38,10 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
   /** With the user's choices, either of which may be null. */
   public JvmSize overridden(MemorySize otherHeap, Integer otherThreads) {
     return new JvmSize(
-        otherHeap == null ? heap : otherHeap, otherThreads == null ? threads : otherThreads, share);
+        otherHeap == null ? heap : otherHeap,
+        otherThreads == null ? threads : otherThreads,
+        share,
+        isAlone);
   }
 
   /** A worker's objects die with their task, so the simplest collectors are also the cheapest. */
@@ -87,7 +91,7 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
    */
   public List<String> coordinatorOptions() {
     MemorySize own = new MemorySize(Math.clamp(heap.mebibytes() / 2, 384, 4096));
-    List<String> options = new JvmSize(own, threads, share).options("G1");
+    List<String> options = new JvmSize(own, threads, share, isAlone).options("G1");
     options.addAll(List.of("-Xms64m", "-XX:MaxGCPauseMillis=50"));
     return options;
   }
@@ -121,8 +125,15 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share) {
     return options;
   }
 
-  /** Large enough that the first queries do not pay for full collections to grow it. */
+  /**
+   * The serial collector grows its heap only in a full collection, which mirrors would all need in
+   * their first minute. A node that shares its machine with others saves the memory instead.
+   */
   private String startingHeap() {
-    return "-Xms" + Math.min(heap.mebibytes() / 4, 512) + "m";
+    long mebibytes =
+        isAlone
+            ? Math.min(heap.mebibytes(), Math.min(threads, 3) * 2048L)
+            : Math.min(heap.mebibytes() / 4, 512);
+    return "-Xms" + mebibytes + "m";
   }
 }

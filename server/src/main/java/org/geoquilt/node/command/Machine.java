@@ -76,14 +76,17 @@ public record Machine(int processors, long memory, long threadLimit) {
 
   /** For a node that has the machine to itself. */
   JvmSize whole() {
-    return new JvmSize(heap(memory * HEAP_SHARE), processors, new MemorySize(memory));
+    return new JvmSize(heap(memory * HEAP_SHARE), processors, new MemorySize(memory), true);
   }
 
   /** Twice its share of the processors, since one query's work is never spread quite evenly. */
   public JvmSize worker(int workers) {
     int threads = Math.min(processors, Math.ceilDiv(2 * processors, workers));
     return new JvmSize(
-        heap(memory * HEAP_SHARE * 0.7 / workers), threads, new MemorySize(memory / workers));
+        heap(memory * HEAP_SHARE * 0.7 / workers),
+        threads,
+        new MemorySize(memory / workers),
+        false);
   }
 
   /** How many tasks each may have begun, if threads are scarce. Half are left for other uses. */
@@ -108,7 +111,7 @@ public record Machine(int processors, long memory, long threadLimit) {
     long left = memory - workers * WORKER_MEMORY;
     double together = Math.min(memory * HEAP_SHARE * 0.3, left * 0.25);
     double share = Math.max(2 * LEAST_HEAP, together / coordinators);
-    return new JvmSize(heap(share), processors, new MemorySize(memory / coordinators));
+    return new JvmSize(heap(share), processors, new MemorySize(memory / coordinators), false);
   }
 
   private static MemorySize heap(double mebibytes) {

@@ -26,6 +26,7 @@ class HotRegionsTest {
   private final List<String> hot = layout.replicaSets().getFirst().replicas();
   private long nanos;
   private final HotRegions regions = new HotRegions(() -> nanos);
+  private double crowd;
   private Set<String> cold = Set.of();
   private Set<String> silent = Set.of();
 
@@ -41,7 +42,15 @@ class HotRegionsTest {
                   worker -> {
                     double used = hot.contains(worker) ? hotUtilisation : otherUtilisation;
                     return new WorkReport(
-                        new WorkProfile(POLL_SECONDS, POLL_SECONDS * used, 0, Sample.NONE, 1, 0),
+                        new WorkProfile(
+                            POLL_SECONDS,
+                            0.3 * POLL_SECONDS * used,
+                            POLL_SECONDS * used,
+                            hot.contains(worker) ? POLL_SECONDS * crowd : 0,
+                            0,
+                            Sample.NONE,
+                            1,
+                            0),
                         cold.contains(worker));
                   }));
       reports.keySet().removeAll(silent);
@@ -61,6 +70,35 @@ class HotRegionsTest {
     assertThat(run(0.9, 0.01, HOUR)).isBetween(20, 24);
     regions.begin(layout, layout);
     assertThat(run(0.9, 0.01, HOUR)).as("a correction").isBetween(20, 30);
+  }
+
+  @Test
+  void testOverloadedRegionIsRelievedWithinSeconds() {
+    run(0, 0, 60);
+    crowd = 30;
+
+    assertThat(run(1, 0.3, HOUR)).isBetween(10, 20);
+    assertThat(regions.due(layout).orElseThrow().isUrgent(layout)).isTrue();
+  }
+
+  @Test
+  void testStallOrOverloadOfAllIsLeftAlone() {
+    crowd = 30;
+    assertThat(run(1, 0.95, HOUR)).isEqualTo(HOUR);
+    for (int stall = 0; stall < 20; stall++) {
+      assertThat(run(1, 0.3, 8) + run(0.3, 0.3, 60)).isEqualTo(68);
+    }
+  }
+
+  @Test
+  void testOneLateReportDelaysAMoveOnlyByItself() {
+    run(0, 0, 60);
+    assertThat(run(0.9, 0.01, 86)).isEqualTo(86);
+    silent = Set.of(hot.getFirst());
+    run(0.9, 0.01, POLL_SECONDS);
+    silent = Set.of();
+
+    assertThat(run(0.9, 0.01, HOUR)).isLessThan(8);
   }
 
   @Test

@@ -24,12 +24,12 @@ class IdleCoresTest {
   }
 
   @Test
-  void testOneIdleProcessorOfManyIsNotEnough() {
-    assertThat(new Ticks(32, 100, 3200).wasSpareSince(new Ticks(32, 0, 0))).isFalse();
-    assertThat(new Ticks(32, 400, 3200).wasSpareSince(new Ticks(32, 0, 0))).isTrue();
+  void testHalfOfTheProcessorsMustBeIdle() {
+    assertThat(new Ticks(1500, 3200).wasSpareSince(new Ticks(0, 0))).isFalse();
+    assertThat(new Ticks(1600, 3200).wasSpareSince(new Ticks(0, 0))).isTrue();
   }
 
   private static boolean wasSpare(int allowed) {
-    return Ticks.of(STATISTICS, BigInteger.valueOf(allowed)).wasSpareSince(new Ticks(0, 0, 0));
+    return Ticks.of(STATISTICS, BigInteger.valueOf(allowed)).wasSpareSince(new Ticks(0, 0));
   }
 }

@@ -71,6 +71,29 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void testTotalsCountTheTimeOnACoreAndInTheQueue() throws InterruptedException {
+    Semaphore held = new Semaphore(0);
+    Semaphore begun = new Semaphore(0);
+    var _ =
+        start(
+            0,
+            _ -> {
+              begun.release();
+              held.acquireUninterruptibly();
+            });
+    begun.acquire();
+    List<CompletableFuture<Void>> behind = List.of(start(0, _ -> {}), start(0, _ -> {}));
+    Thread.sleep(50);
+    held.release();
+    behind.forEach(CompletableFuture::join);
+
+    TaskScheduler.Totals totals = scheduler.totals();
+    assertThat(totals.busy()).isGreaterThan(50_000_000);
+    assertThat(totals.waited()).isGreaterThan(2 * 50_000_000);
+    assertThat(scheduler.totals().waited()).isEqualTo(totals.waited());
+  }
+
+  @Test
   void aWedgedTaskIsFoundAndLosesItsCore() {
     Semaphore wedge = new Semaphore(0);
     CompletableFuture<Void> wedged = start(0, _ -> wedge.acquireUninterruptibly());
