@@ -70,7 +70,7 @@ public final class LookupSourceFactory {
       case JoinSide.BroadcastSide computed -> open(computed, reach);
       case JoinSide.IndexedSide indexed -> {
         open(indexed, reach);
-        KeyRanges held = task.table(indexed.scan().table()).view.held();
+        KeyRanges held = task.tableOf(edge).view.held();
         GeometrySummary rows = indexed.geometry();
         KeyRanges atPoints =
             rows.points() == 0 ? held : held.minus(rows.pointKeys().minus(held).inAllSlices());
@@ -124,7 +124,7 @@ public final class LookupSourceFactory {
     indexed.edges().forEach(nested -> subjoin.add(new SpatialJoinOperator(nested, task)));
     Projection outputs = new Projection(indexed.outputs());
     MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(indexed.materialized());
-    for (SegmentScan scan : task.segmentScans(indexed.scan())) {
+    for (SegmentScan scan : SegmentScan.all(indexed.scan(), task.tableOf(edge), task.context)) {
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(scan, reach);
       indexes.add(
           subjoin.isEmpty()

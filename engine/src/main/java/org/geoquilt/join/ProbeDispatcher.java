@@ -65,6 +65,7 @@ final class ProbeDispatcher {
   private final JoinIndexes joinIndexes;
   private final BorderLookup borders;
   private final RemoteTasks remoteTasks;
+  private final JoinContext task;
   private final TaskContext context;
   private final PairList scratch = new PairList();
   private final SecondaryRows secondaryRows;
@@ -82,14 +83,15 @@ final class ProbeDispatcher {
       Supplier<HaloJoin> halo,
       JoinIndexes joinIndexes,
       RemoteTasks remoteTasks,
-      TaskContext context) {
+      JoinContext task) {
     this.edge = edge;
     this.side = side;
     this.halo = halo;
     this.joinIndexes = joinIndexes;
     borders = new BorderLookup(edge, joinIndexes);
     this.remoteTasks = remoteTasks;
-    this.context = context;
+    this.task = task;
+    context = task.context;
     secondaryRows = new SecondaryRows(context);
     JoinOperand probe = edge.probe();
     geometry = ExpressionCompiler.compile(probe.geometry());
@@ -306,9 +308,8 @@ final class ProbeDispatcher {
       return search(shapes, null);
     }
     count(ProbeStrategy.JOIN_INDEX, shapes.size());
-    KeyRanges region = side.get().held().intersection(shapes.table.view.held());
-    Iterator<CandidatePairs> others =
-        searchOtherPairs(BatchIndex.ofProbes(edge, shapes, null), region);
+    BatchIndex probes = probesOf(shapes, null);
+    Iterator<CandidatePairs> others = searchOtherPairs(probes, regionOf(probes));
     return Iterators.concat(
         expand(refined(shapes, lookup.findOrdinaryOwnedBy(context.ranges()))), others);
   }
@@ -356,19 +357,38 @@ final class ProbeDispatcher {
   }
 
   private Iterator<CandidatePairs> searchEach(Vector shapes, Vector distances) {
-    BatchIndex probes = BatchIndex.ofProbes(edge, shapes, distances);
+    BatchIndex probes = probesOf(shapes, distances);
     count(ProbeStrategy.TREE_SEARCH, shapes.size());
     if (edge.side() instanceof JoinSide.BroadcastSide) {
       return expand(searchIn(KeyRanges.ALL, Scope.ALL, probes).find());
     }
-    KeyRanges held = side.get().held();
-    KeyRanges region =
-        probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
+    KeyRanges region = regionOf(probes);
     return edge.atReferencePoint()
         ? Iterators.concat(
             expand(searchIn(context.ranges(), Scope.ORDINARY_PAIRS, probes).find()),
             searchOtherPairs(probes, region))
         : withRemoteProbes(searchIn(region, Scope.ALL, probes));
+  }
+
+  /** A giant's fragments beyond the border are in the rims of its own table. */
+  private BatchIndex probesOf(Vector shapes, Vector distances) {
+    StoredColumn stored = edge.readsRims() ? StoredColumn.tiledBehind(shapes) : null;
+    return BatchIndex.ofProbes(
+        edge,
+        stored == null || stored.segment.onlyPoints()
+            ? shapes
+            : new StoredColumn(
+                task.tableWithRims(stored.table.id),
+                stored.segment,
+                stored.segment.tiledColumn(),
+                stored.rows),
+        distances);
+  }
+
+  /** Returns the keys at which the probes find their matches without asking. */
+  private KeyRanges regionOf(BatchIndex probes) {
+    KeyRanges held = side.get().held();
+    return probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
   }
 
   /** Finds the pairs that have no reference point. They belong to the probe's home. */

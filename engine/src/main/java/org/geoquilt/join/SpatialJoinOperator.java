@@ -61,7 +61,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
     joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
     dispatcher =
-        new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, context);
+        new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, task);
     joinOutput =
         new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }

@@ -27,6 +27,14 @@ public interface TaskContext extends OperatorContext {
   TableSegments table(long id);
 
   /**
+   * The same, with the node's <em>rims</em>: its copies of the shapes just beyond its border. Keys
+   * whose copies are out of date are not among the held ones.
+   */
+  default TableSegments tableWithRims(long id) {
+    return table(id);
+  }
+
+  /**
    * Runs a plan as tasks on the same snapshot, on whichever workers hold the ranges, and returns
    * their rows in any order. The tasks' ranges are disjoint and add up to exactly these. Each
    * contributes one complete attempt; if a range has no replica left, this fails with 58000.
@@ -117,11 +125,6 @@ public interface TaskContext extends OperatorContext {
   /** At a gateway: a row that a task sent had so many rows packed into it. */
   default void unpacked(long rows) {}
 
-  /** Keys at which a plan that is delegated would run on this worker, from its copies. */
-  default KeyRanges localKeys(Plan plan) {
-    return KeyRanges.NONE;
-  }
-
-  /** Suggests that these keys should become {@link #localKeys} for later tasks with such a plan. */
+  /** Suggests that these keys should be in the rims, for later tasks with such a plan. */
   default void wantLocally(Plan plan, Supplier<KeyRanges> keys) {}
 }

@@ -50,6 +50,13 @@ public record JoinEdge(
         && !indexed.geometry().isMostlyPoints();
   }
 
+  /** Whether shapes probe other shapes that they touch, which may lie just beyond the border. */
+  public boolean readsRims() {
+    return (strategy == JoinStrategy.REMOTE_PROBE || atReferencePoint())
+        && findsIndexedMatchesAtPoints()
+        && ((JoinSide.IndexedSide) side).geometry().points() == 0;
+  }
+
   /** This edge, after its input's columns and the side's have moved. */
   public JoinEdge renumber(IntUnaryOperator position) {
     Expr distance = probe.distance() == null ? null : probe.distance().renumber(position);

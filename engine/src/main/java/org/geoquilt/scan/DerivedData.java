@@ -1,6 +1,7 @@
 package org.geoquilt.scan;
 
 import com.google.common.base.Suppliers;
+import org.geoquilt.geometry.Grid;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -187,6 +188,33 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
         new InRanges(RunsInRanges.class, ranges),
         () -> RunsInRanges.of(segment, ranges),
         runs -> bytesOf(ranges) + (runs.meeting().size() + runs.inside().size()) / Byte.SIZE);
+  }
+
+  /** Returns a bit for each row whose box meets the ranges. The array must not be changed. */
+  public long[] rowsMeeting(KeyRanges ranges) {
+    return cache.value(
+        segment,
+        new InRanges(BitSet.class, ranges),
+        () -> findRowsMeeting(ranges),
+        words -> bytesOf(ranges) + (long) Long.BYTES * words.length);
+  }
+
+  private long[] findRowsMeeting(KeyRanges ranges) {
+    RunsInRanges runs = runsIn(ranges);
+    BitSet rows = new BitSet();
+    boolean placed = false;
+    for (int run = runs.meeting().nextSetBit(0); run >= 0; run = runs.meeting().nextSetBit(run + 1)) {
+      int first = run * Segment.RUN_ROWS;
+      // The rows that have no place come first.
+      placed = placed || !Grid.mayBePlaceless(segment.homeKey(first));
+      if (placed && runs.inside().get(run)) {
+        rows.set(first, first + Math.min(Segment.RUN_ROWS, segment.rows() - first));
+      } else {
+        Checkpoint.poll();
+        SegmentIndex.searchRun(segment, run, ranges::intersects, (row, _) -> rows.set(row));
+      }
+    }
+    return rows.toLongArray();
   }
 
   /**

@@ -61,9 +61,12 @@ public final class StoredTable {
   private record WholeGiant(long rowId, Class<?> form) {}
 
   public StoredTable(long id, TaskContext context) {
+    this(id, context.table(id), context);
+  }
+
+  public StoredTable(long id, TableSegments held, TaskContext context) {
     this.id = id;
     this.context = context;
-    TableSegments held = context.table(id);
     files = held.rows();
     view = held.stratified();
     cutTombstones = held.tombstones().stream().filter(split -> !split.hidden().isEmpty()).toList();

@@ -1,5 +1,6 @@
 package org.geoquilt.storage;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +19,19 @@ import org.geoquilt.geometry.KeyRanges;
 public record TableSegments(KeyRanges held, List<Split> rows, List<Split> tombstones) {
   public static final TableSegments NOTHING =
       new TableSegments(KeyRanges.NONE, List.of(), List.of());
+
+  /** Adds copies of other keys. Their shapes may be in any segment, so all are of one group. */
+  public TableSegments with(TableSegments copies) {
+    if (copies.held.isEmpty()) {
+      return this;
+    }
+    return new TableSegments(
+        held.union(copies.held),
+        Stream.concat(rows.stream(), copies.rows.stream())
+            .map(split -> new Split(split.segment, split.ranges, 0, split.hidden))
+            .toList(),
+        Stream.concat(tombstones.stream(), copies.tombstones.stream()).toList());
+  }
 
   /** With each segment's {@linkplain Segment#strata strata} in its place, all with its ranges. */
   public TableSegments stratified() {

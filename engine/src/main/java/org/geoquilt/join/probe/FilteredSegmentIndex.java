@@ -51,20 +51,12 @@ public final class FilteredSegmentIndex implements GeometryIndex {
   /** The rows whose box meets the ranges. */
   public int[] near(KeyRanges ranges) {
     IntArrayList rows = new IntArrayList();
-    RunsInRanges runs = runsIn(ranges);
-    boolean placed = false;
-    Predicate<Box> meets = ranges::intersects;
-    BitSet meeting = runs.meeting();
-    for (int run = meeting.nextSetBit(0); run >= 0; run = meeting.nextSetBit(run + 1)) {
-      int first = run * Segment.RUN_ROWS;
-      // The rows that have no place come first.
-      placed = placed || !Grid.mayBePlaceless(segment.homeKey(first));
-      if (placed && runs.inside().get(run)) {
-        for (int bits = live.ofRun(run); bits != 0; bits &= bits - 1) {
-          rows.add(first + Integer.numberOfTrailingZeros(bits));
-        }
-      } else {
-        addPassing(run, meets, rows);
+    long[] meeting = scan.table.derived(segment).rowsMeeting(ranges);
+    for (int word = 0; word < meeting.length; word++) {
+      for (long bits = meeting[word] == 0 ? 0 : meeting[word] & live.word(word);
+          bits != 0;
+          bits &= bits - 1) {
+        rows.add(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
     }
     return rows.toIntArray();

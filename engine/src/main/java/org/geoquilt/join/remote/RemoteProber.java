@@ -106,21 +106,7 @@ public final class RemoteProber {
    */
   private int findShares() {
     int[] crossing = reachingBeyond(search.region);
-    if (crossing.length == 0) {
-      return 0;
-    }
-    KeyRanges copied =
-        Arrays.stream(crossing).allMatch(this::canBeNamed)
-            ? tasks.localKeys(byName(new int[0])).minus(search.region)
-            : KeyRanges.NONE;
-    if (copied.isEmpty()) {
-      return addShares(crossing, search.region);
-    }
-    // The copies of all neighbours are one share, so that their side is opened only once.
-    KeyRanges here = search.region.union(copied);
-    int first = addShares(reachingBeyond(here), here);
-    shares.addFirst(new Share(copied, crossing));
-    return first + 1;
+    return crossing.length == 0 ? 0 : addShares(crossing, search.region);
   }
 
   private int[] reachingBeyond(KeyRanges keys) {

@@ -22,11 +22,6 @@ public final class RemoteTasks implements AutoCloseable {
     return context.divide(ranges);
   }
 
-  /** The keys for which such a request is answered on this worker. */
-  KeyRanges localKeys(RemoteProbe request) {
-    return context.localKeys(request);
-  }
-
   void wantLocally(RemoteProbe request, Supplier<KeyRanges> keys) {
     context.wantLocally(request, keys);
   }

@@ -56,7 +56,11 @@ public final class ScatteredCluster {
   private final List<Worker> workers = new ArrayList<>();
   private final List<Cell> tiles = new ArrayList<>();
 
-  private record Worker(KeyRanges held, Map<Long, TableSegments> tables, ShuffleFiles files) {}
+  private record Worker(
+      KeyRanges held,
+      Map<Long, TableSegments> tables,
+      Map<Long, TableSegments> rims,
+      ShuffleFiles files) {}
 
   /** The budget of each task on a worker from now on. */
   public long taskBytes = 1L << 30;
@@ -123,7 +127,24 @@ public final class ScatteredCluster {
           table.id,
           new TableSegments(held, splits(table.parts, held), splits(table.tombstones, held)));
     }
-    return new Worker(held, views, new ShuffleFiles());
+    Map<Long, TableSegments> rims = new HashMap<>();
+    tables.forEach(table -> rims.put(table.id, rimsOf(table, held)));
+    return new Worker(held, views, rims, new ShuffleFiles());
+  }
+
+  /** Returns copies of no tiles, some or all. A change may have outdated some of their keys. */
+  private TableSegments rimsOf(RandomTable table, KeyRanges held) {
+    int share = pathChoices.nextInt(4);
+    KeyRanges copied =
+        KeyRanges.of(tiles.stream().filter(_ -> pathChoices.nextInt(3) < share).toList()).minus(held);
+    KeyRanges keys =
+        copied.minus(
+            KeyRanges.of(tiles.stream().filter(_ -> pathChoices.nextInt(20) == 0).toList()));
+    Function<List<TestSegments>, List<Split>> copy =
+        parts -> parts.stream().map(part -> new Split(part.covering(copied), keys)).toList();
+    return keys.isEmpty()
+        ? TableSegments.NOTHING
+        : new TableSegments(keys, copy.apply(table.parts), copy.apply(table.tombstones));
   }
 
   /** As around moves: a part may be in several segments, which may cover more than is held. */
@@ -195,7 +216,7 @@ public final class ScatteredCluster {
   }
 
   public Task gateway() {
-    return new Task(new Worker(KeyRanges.NONE, Map.of(), new ShuffleFiles()), KeyRanges.NONE);
+    return new Task(new Worker(KeyRanges.NONE, Map.of(), Map.of(), new ShuffleFiles()), KeyRanges.NONE);
   }
 
   private List<Task> tasks(KeyRanges ranges) {
@@ -263,6 +284,11 @@ public final class ScatteredCluster {
     @Override
     public TableSegments table(long id) {
       return worker.tables.getOrDefault(id, TableSegments.NOTHING);
+    }
+
+    @Override
+    public TableSegments tableWithRims(long id) {
+      return table(id).with(worker.rims.getOrDefault(id, TableSegments.NOTHING));
     }
 
     @Override

@@ -79,10 +79,8 @@ public final class RimCache {
       return own;
     }
     KeyRanges held = own.held();
-    // A shape of a rim may also be in any other segment, so all are of one group.
     List<Split> rows = new ArrayList<>();
-    own.rows().forEach(old -> rows.add(new Split(old.segment(), old.ranges(), 0, old.hidden())));
-    List<Split> tombstones = new ArrayList<>(own.tombstones());
+    List<Split> tombstones = new ArrayList<>();
     table.usedAt = System.nanoTime();
     for (Rim rim : table.at(log.version())) {
       KeyRanges keys = rim.keysOf(log).minus(held);
@@ -92,13 +90,18 @@ public final class RimCache {
         held = held.union(keys);
       }
     }
-    return new TableSegments(held, rows, tombstones);
+    // What is derived from a view with rims needs its keys, so a gap is mended before it is met.
+    KeyRanges outdated = table.extensibleKeys().minus(held);
+    if (log.pending().isEmpty()) {
+      noteMiss(log, outdated);
+    }
+    return own.with(new TableSegments(held.minus(own.held()), rows, tombstones));
   }
 
   private static void addSplits(List<SegmentFile> segments, KeyRanges keys, List<Split> splits) {
     segments.stream()
         .filter(segment -> segment.rows() > 0)
-        .forEach(segment -> splits.add(new Split(segment, keys, 0, new BitSet(0))));
+        .forEach(segment -> splits.add(new Split(segment, keys)));
   }
 
   /** Notes that a task had to ask another worker about a table at these keys. */
@@ -170,10 +173,7 @@ public final class RimCache {
   }
 
   private void copyWhole(TableRims table, ChangeLog log, KeyRanges wanted, Source source) {
-    KeyRanges kept =
-        table.wholeCopies().values().stream()
-            .map(Rim::undeleted)
-            .reduce(KeyRanges.NONE, KeyRanges::union);
+    KeyRanges kept = table.extensibleKeys();
     if (wanted.isEmpty()) {
       return;
     }
@@ -234,6 +234,11 @@ public final class RimCache {
 
     synchronized Map<RimVersions, Rim> wholeCopies() {
       return Maps.toMap(rims, RimVersions::whole);
+    }
+
+    /** Returns the keys at which the whole copies lack nothing but later insertions. */
+    synchronized KeyRanges extensibleKeys() {
+      return rims.stream().map(each -> each.whole().undeleted()).reduce(KeyRanges.NONE, KeyRanges::union);
     }
 
     synchronized long bytes() {

@@ -31,7 +31,7 @@ record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
 
   @Override
   public TableSegments table(long id) {
-    return task.withRims(id);
+    return task.tableWithRims(id);
   }
 
   @Override

@@ -145,8 +145,8 @@ final class WorkerScope extends QueryScope {
     return log.delta().isPresent() ? DeltaSegments.of(view, log.delta().get(), this) : view;
   }
 
-  /** The view of a table that also has the worker's copies of its neighbours' rows. */
-  TableSegments withRims(long id) {
+  @Override
+  public TableSegments tableWithRims(long id) {
     return viewsWithRims.computeIfAbsent(id, _ -> rims.extend(decodedTable(id).log(), table(id)));
   }
 
@@ -168,14 +168,14 @@ final class WorkerScope extends QueryScope {
   @Override
   public void wantLocally(Plan plan, Supplier<KeyRanges> keys) {
     for (long id : tablesWithRims(plan)) {
-      rims.noteMiss(decodedTable(id).log(), keys.get().minus(withRims(id).held()));
+      rims.noteMiss(decodedTable(id).log(), keys.get().minus(tableWithRims(id).held()));
     }
   }
 
-  @Override
-  public KeyRanges localKeys(Plan plan) {
+  /** Returns the keys at which a plan that is delegated runs on this worker, from its copies. */
+  private KeyRanges localKeys(Plan plan) {
     return tablesWithRims(plan).stream()
-        .map(id -> withRims(id).held())
+        .map(id -> tableWithRims(id).held())
         .reduce(KeyRanges::intersection)
         .orElse(KeyRanges.NONE);
   }
