@@ -80,6 +80,9 @@ public record KeyRanges(long[] bounds) {
   }
 
   public boolean contains(KeyRanges other) {
+    if (equals(other)) {
+      return true;
+    }
     for (int range = 0; range < other.size(); range++) {
       if (!contains(other.firstKey(range), other.endKey(range))) {
         return false;
@@ -169,6 +172,9 @@ public record KeyRanges(long[] bounds) {
   }
 
   private KeyRanges combine(KeyRanges other, Rule rule) {
+    if (other.isEmpty() || equals(other)) {
+      return rule.keeps(true, !other.isEmpty()) ? this : NONE;
+    }
     LongArrayList result = new LongArrayList();
     int left = 0;
     int right = 0;

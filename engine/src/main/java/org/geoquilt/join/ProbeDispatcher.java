@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import java.util.stream.IntStream;
 import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
 import static org.geoquilt.join.ProbeSubsets.onceForEachRow;
@@ -287,7 +288,7 @@ final class ProbeDispatcher {
     // Remote probes go first, so that their responses come while the rest is looked up.
     Iterator<CandidatePairs> others =
         Iterators.concat(
-            ofSome(shapes, rest.toIntArray(), some -> search(some, null)),
+            ofSome(shapes, rest.toIntArray(), this::searchByForm),
             ofSome(shapes, crossing.toIntArray(), this::lookUpCrossing));
     Iterator<Matches> found =
         refined(
@@ -370,12 +371,12 @@ final class ProbeDispatcher {
         : withRemoteProbes(searchIn(region, Scope.ALL, probes));
   }
 
-  /** A giant's fragments beyond the border are in the rims of its own table. */
+  /** A giant's fragments beyond the border are in the rim of its own table. */
   private BatchIndex probesOf(Vector shapes, Vector distances) {
     StoredColumn stored = edge.readsRims() ? StoredColumn.tiledBehind(shapes) : null;
     return BatchIndex.ofProbes(
         edge,
-        stored == null || stored.segment.onlyPoints()
+        stored == null || positionsOf(stored, true).length == 0
             ? shapes
             : new StoredColumn(
                 task.tableWithRims(stored.table.id),
@@ -385,10 +386,31 @@ final class ProbeDispatcher {
         distances);
   }
 
-  /** Returns the keys at which the probes find their matches without asking. */
+  /** Returns the positions of the giants, or else those of all other rows. */
+  private static int[] positionsOf(StoredColumn shapes, boolean giants) {
+    return IntStream.range(0, shapes.size())
+        .filter(
+            probe ->
+                giants
+                    == (shapes.rows[probe] >= 0
+                        && shapes.segment.form(shapes.rows[probe]) == SpatialForm.GIANT))
+        .toArray();
+  }
+
+  /** Returns the keys at which probes find their matches without asking. A giant must be there. */
   private KeyRanges regionOf(BatchIndex probes) {
     KeyRanges held = side.get().held();
-    return probes.stored == null ? held : held.intersection(probes.stored.table.view.held());
+    return probes.stored == null
+            || (edge.readsRims() && positionsOf(probes.stored, true).length == 0)
+        ? held
+        : held.intersection(probes.stored.table.view.held());
+  }
+
+  /** Ordinary shapes search apart from giants, since they need no rim of their own table. */
+  private Iterator<CandidatePairs> searchByForm(StoredColumn shapes) {
+    return Iterators.concat(
+        ofSome(shapes, positionsOf(shapes, true), some -> search(some, null)),
+        ofSome(shapes, positionsOf(shapes, false), some -> search(some, null)));
   }
 
   /** Finds the pairs that have no reference point. They belong to the probe's home. */

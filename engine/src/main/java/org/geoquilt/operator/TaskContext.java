@@ -125,6 +125,6 @@ public interface TaskContext extends OperatorContext {
   /** At a gateway: a row that a task sent had so many rows packed into it. */
   default void unpacked(long rows) {}
 
-  /** Suggests that these keys should be in the rims, for later tasks with such a plan. */
-  default void wantLocally(Plan plan, Supplier<KeyRanges> keys) {}
+  /** Suggests that {@link #tableWithRims} should hold these keys of a table for later tasks. */
+  default void wantInRim(long id, Supplier<KeyRanges> keys) {}
 }

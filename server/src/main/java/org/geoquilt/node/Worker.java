@@ -70,8 +70,8 @@ public final class Worker {
     measure(node.metrics(), store, tasks);
     checkDisk(node, tasks);
     node.repeat("inspect", TaskService.INSPECTION_PAUSE, () -> node.reportWedged(tasks.inspect()));
-    RimFetch neighbours = new RimFetch(store, node.routes());
-    Runnable copyRims = () -> tasks.rims().refresh(neighbours::copy);
+    tasks.rims().fetchBy(new RimFetch(store, node.routes())::copy);
+    Runnable copyRims = tasks.rims()::refresh;
     if (ThreadLimit.ofProcess().isSet()) {
       node.repeatRarely("copy rims", SWEEP_PAUSE, copyRims);
     } else {

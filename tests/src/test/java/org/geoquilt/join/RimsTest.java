@@ -101,7 +101,37 @@ class RimsTest {
     }
   }
 
-  /** An insertion extends the copies, and a deletion has them made anew. */
+  /** The new shapes lie where others do, so they need no keys that have not been copied. */
+  @Test
+  void testChangesCauseNoProbeAtAnySnapshot() throws SQLException {
+    try (SqlClient earlier = new SqlClient(cluster.connect())) {
+      analyst.run("SET geoquilt.even_shares = on");
+      earlier.run("SET geoquilt.even_shares = on");
+      warmUp();
+      List<String> before = expected();
+      earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(answers(earlier)).isEqualTo(before);
+      for (int change = 0; change < 7; change++) {
+        List<Row> twins =
+            random
+                .ints(30, 0, ponds.size())
+                .mapToObj(ponds::get)
+                .filter(pond -> pond.id % 40 != 0)
+                .map(pond -> new Row(lastId += lastId % 40 == 39 ? 2 : 1, pond.box))
+                .toList();
+        insert("ponds", ponds, twins);
+        int lost = change;
+        analyst.run("DELETE FROM ponds WHERE id % 50 = " + lost);
+        ponds.removeIf(pond -> pond.id % 50 == lost);
+
+        assertThat(tasksBeyondOneEach(analyst, CHAIN)).as("after change %d", change).isZero();
+        assertThat(answers(analyst)).isEqualTo(expected());
+      }
+      assertThat(tasksBeyondOneEach(earlier, CHAIN)).as("in an old snapshot").isZero();
+      assertThat(answers(earlier)).isEqualTo(before);
+    }
+  }
+
   @Test
   void testInsertionsExtendTheCopies() throws SQLException {
     try (SqlClient earlier = new SqlClient(cluster.connect())) {
@@ -135,6 +165,10 @@ class RimsTest {
               ++lastId,
               new Envelope(x, x + random.nextDouble(0.5, 4), y, y + random.nextDouble(0.5, 4))));
     }
+    insert(table, model, rows);
+  }
+
+  private void insert(String table, List<Row> model, List<Row> rows) throws SQLException {
     analyst.run(
         "INSERT INTO "
             + table
@@ -157,8 +191,12 @@ class RimsTest {
   }
 
   private int tasksBeyondOneEach(String query) {
+    return tasksBeyondOneEach(analyst, query);
+  }
+
+  private static int tasksBeyondOneEach(SqlClient client, String query) {
     try {
-      String plan = String.join("\n", analyst.run("EXPLAIN ANALYZE " + query));
+      String plan = String.join("\n", client.run("EXPLAIN ANALYZE " + query));
       return Pattern.compile("(?s)Workers: (\\d+).*, tasks: (\\d+)")
           .matcher(plan)
           .results()

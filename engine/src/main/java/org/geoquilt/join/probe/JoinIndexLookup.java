@@ -1,5 +1,6 @@
 package org.geoquilt.join.probe;
 
+import java.util.Arrays;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -122,43 +123,32 @@ public final class JoinIndexLookup {
    * costs no test of geometry.
    */
   public Iterator<Matches> findOwnedBy(KeyRanges keys) {
-    BitSet inside = probes.table.derived(probes.segment).runsIn(keys).inside();
-    Box[] crossing = new Box[probes.size()];
-    boolean anyCrossing = false;
-    for (int probe = 0; probe < crossing.length; probe++) {
-      if (!inside.get(probes.rows[probe] / Segment.RUN_ROWS)) {
-        Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
-        crossing[probe] = keys.contains(box) ? null : box;
-        anyCrossing |= crossing[probe] != null;
-      }
-    }
-    if (!anyCrossing) {
+    long[] within = probes.table.derived(probes.segment).shapesWithin(keys);
+    if (Arrays.stream(probes.rows).allMatch(row -> row < 0 || PairOwners.has(within, row))) {
       return find();
     }
-    return Iterators.transform(
-        find(),
-        found ->
-            hasOnlyReferencePoints(found.side())
-                    && keys.contains(found.side().scan().segment.coverage())
-                ? found
-                : found.keep(
-                    pair -> {
-                      Box box = crossing[found.probes()[pair]];
-                      return box == null || keys.contains(owner(found, pair, box));
-                    }));
+    return Iterators.transform(find(), found -> ownedBy(keys, found, true));
   }
 
   /** Like {@link #findOwnedBy}, but without the pairs that have no reference point. */
   public Iterator<Matches> findOrdinaryOwnedBy(KeyRanges keys) {
-    return Iterators.transform(
-        findOwnedBy(keys),
-        found ->
-            hasOnlyReferencePoints(found.side())
-                ? found
-                : found.keep(
-                    pair ->
-                        hasReferencePoint(
-                            found.side().geometries(), found.probes()[pair], found.rows()[pair])));
+    return Iterators.transform(find(), found -> ownedBy(keys, found, false));
+  }
+
+  private Matches ownedBy(KeyRanges keys, Matches found, boolean withOthers) {
+    SegmentScan side = found.side().scan();
+    if (hasOnlyReferencePoints(found.side()) && keys.contains(side.segment.coverage())) {
+      return found;
+    }
+    PairOwners owners = new PairOwners(probes, side, keys);
+    return found.keep(
+        pair -> {
+          int probe = found.probes()[pair];
+          int row = found.rows()[pair];
+          return owners.hasReferencePoint(probe, row)
+              ? owners.ownsReferencePoint(probe, row)
+              : withOthers && keys.contains(probes.segment.homeKey(probes.rows[probe]));
+        });
   }
 
   /**
@@ -169,20 +159,6 @@ public final class JoinIndexLookup {
     return !shapes.segment.onlyPoints()
         && shapes.table.derived(shapes.segment).giants().isEmpty()
         && probes.table.derived(probes.segment).giants().isEmpty();
-  }
-
-  private long owner(Matches found, int pair, Box probeBox) {
-    GeometryIndex side = found.side().geometries();
-    int probe = found.probes()[pair];
-    int row = found.rows()[pair];
-    return hasReferencePoint(side, probe, row)
-        ? ReferencePoint.keyOf(probeBox, side.reach(row))
-        : probes.segment.homeKey(probes.rows[probe]);
-  }
-
-  private boolean hasReferencePoint(GeometryIndex side, int probe, int row) {
-    return side.form(row) == SpatialForm.ORDINARY
-        && probes.segment.form(probes.rows[probe]) == SpatialForm.ORDINARY;
   }
 
   private Iterator<Matches> find(int ordinal, Iterator<Run> remaining, boolean areScattered) {
@@ -249,9 +225,18 @@ public final class JoinIndexLookup {
     } else if (geometries.scan.segment.onlyPoints()) {
       return PointSearch.keepAtHome(found);
     }
-    return probes.segment.onlyPoints()
-        ? PointSearch.keepOwn(new PointProbes.Stored(probes), found)
-        : found.keep(pair -> isOwn(geometries, found.probes()[pair], found.rows()[pair]));
+    if (probes.segment.onlyPoints()) {
+      return PointSearch.keepOwn(new PointProbes.Stored(probes), found);
+    }
+    PairOwners owners = new PairOwners(probes, geometries.scan, geometries.scan.ranges);
+    return found.keep(
+        pair -> {
+          int probe = found.probes()[pair];
+          int row = found.rows()[pair];
+          return owners.hasReferencePoint(probe, row)
+              ? owners.ownsReferencePoint(probe, row)
+              : witnessed.add(new Witnessed(probe, geometries.scan.segment.rowId(row)));
+        });
   }
 
   /** The index has left out every pair whose reference point is another segment's. */
@@ -276,14 +261,5 @@ public final class JoinIndexLookup {
       }
     }
     pairs.size = kept;
-  }
-
-  /** A shape may be in several segments here, and only one of them reports each pair. */
-  private boolean isOwn(FilteredSegmentIndex geometries, int probe, int row) {
-    if (!hasReferencePoint(geometries, probe, row)) {
-      return witnessed.add(new Witnessed(probe, geometries.scan.segment.rowId(row)));
-    }
-    Box box = SegmentIndex.box(probes.segment, probes.rows[probe]);
-    return geometries.scan.ranges.contains(ReferencePoint.keyOf(box, geometries.reach(row)));
   }
 }

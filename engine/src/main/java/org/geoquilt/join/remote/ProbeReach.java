@@ -30,23 +30,47 @@ record ProbeReach(BatchIndex probes, Box extent) {
   private static final int MOST_BORDER_RANGES = 1024;
 
   /** The key under which a segment's {@link #border} is cached. */
-  private record Border(Box extent) {}
+  private record Border(Box extent, boolean ofGiants) {}
+
+  /** The key under which {@link #ofGiant} is cached. */
+  private record GiantKeys(int row, Box box) {}
 
   KeyRanges of(int[] some) {
     List<Cell> cells = new ArrayList<>();
+    KeyRanges ofGiants = KeyRanges.NONE;
     for (int probe : some) {
-      cells.addAll(
-          isGiant(probe)
-              ? ofGiant(probes.stored.rows[probe], probes.reach(probe)).cells()
-              : Cell.covering(probes.reach(probe).intersection(extent), DETAIL));
+      if (isGiant(probe)) {
+        ofGiants = ofGiants.union(ofGiant(probe));
+      } else {
+        cells.addAll(Cell.covering(probes.reach(probe).intersection(extent), DETAIL));
+      }
     }
-    return KeyRanges.of(cells);
+    return KeyRanges.of(cells).union(ofGiants);
   }
 
   /** Whether a probe may have a match at some of the keys. */
   boolean meets(int probe, KeyRanges keys) {
-    return keys.intersects(probes.reach(probe))
-        && (!isGiant(probe) || keys.intersects(segment().footprint(probes.stored.rows[probe])));
+    return isGiant(probe) ? keys.intersects(ofGiant(probe)) : keys.intersects(probes.reach(probe));
+  }
+
+  /** Whether a probe is a giant that can have no match outside the keys, though its box leaves them. */
+  boolean isGiantWithin(int probe, KeyRanges keys) {
+    return isGiant(probe) && keys.contains(ofGiant(probe));
+  }
+
+  private KeyRanges ofGiant(int probe) {
+    int row = probes.stored.rows[probe];
+    Box box = probes.reach(probe);
+    return probes
+        .stored
+        .table
+        .derived(segment())
+        .cache()
+        .value(
+            segment(),
+            new GiantKeys(row, box.intersection(extent)),
+            () -> ofGiant(row, box),
+            keys -> 2L * Long.BYTES * keys.size());
   }
 
   /**
@@ -66,19 +90,21 @@ record ProbeReach(BatchIndex probes, Box extent) {
   /**
    * The keys beyond the probes' segment that any of its shapes reach, except the wide ones. The
    * same join will ask for these under other filters. The probes must be stored.
+   *
+   * @param ofGiants whether only giants count
    */
-  KeyRanges border() {
+  KeyRanges border(boolean ofGiants) {
     DerivedData derived = probes.stored.table.derived(segment());
     return derived
         .cache()
         .value(
             segment(),
-            new Border(extent),
-            () -> findBorder(derived.shapesWithin(segment().coverage())),
+            new Border(extent, ofGiants),
+            () -> findBorder(derived.shapesWithin(segment().coverage()), ofGiants),
             keys -> 2L * Long.BYTES * keys.size());
   }
 
-  private KeyRanges findBorder(long[] within) {
+  private KeyRanges findBorder(long[] within, boolean ofGiants) {
     Segment segment = segment();
     BitSet inner = BitSet.valueOf(within);
     List<Cell> cells = new ArrayList<>();
@@ -87,7 +113,7 @@ record ProbeReach(BatchIndex probes, Box extent) {
       Box box = SegmentIndex.box(segment, row);
       if (segment.form(row) == SpatialForm.GIANT && !isWide(box)) {
         cells.addAll(ofGiant(row, box).cells());
-      } else if (segment.form(row) == SpatialForm.ORDINARY && !isWide(box)) {
+      } else if (!ofGiants && segment.form(row) == SpatialForm.ORDINARY && !isWide(box)) {
         cells.addAll(Cell.covering(box.intersection(extent), DETAIL));
       }
     }

@@ -1,5 +1,6 @@
 package org.geoquilt.join.remote;
 
+import org.geoquilt.plan.JoinSide;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -111,7 +112,7 @@ public final class RemoteProber {
 
   private int[] reachingBeyond(KeyRanges keys) {
     return Arrays.stream(probes.search(box -> !keys.contains(box.intersection(extent))))
-        .filter(probe -> !search.isSettled(probe))
+        .filter(probe -> !search.isSettled(probe) && !reach.isGiantWithin(probe, keys))
         .toArray();
   }
 
@@ -152,15 +153,23 @@ public final class RemoteProber {
     return Iterators.concat(responses.iterator());
   }
 
-  /** Asks for the whole border at once, so that the next query does not miss another stretch. */
+  /**
+   * Asks for the whole border at once, so that the next query does not miss another stretch. A
+   * giant needs its own fragments there too.
+   */
   private void requestCopies(int[] reaching, KeyRanges here) {
     int[] nearby =
         Arrays.stream(reaching)
             .filter(probe -> canBeNamed(probe) && !reach.isWideGiant(probe))
             .toArray();
-    KeyRanges missed = reach.of(nearby).minus(here);
-    if (!missed.isEmpty()) {
-      tasks.wantLocally(byName(new int[0]), () -> missed.union(reach.border()));
+    KeyRanges missed = edge.readsRims() ? reach.of(nearby).minus(here) : KeyRanges.NONE;
+    if (missed.isEmpty()) {
+      return;
+    }
+    long side = ((JoinSide.IndexedSide) edge.side()).scan().table();
+    tasks.wantInRim(side, () -> missed.union(reach.border(false)));
+    if (Arrays.stream(nearby).anyMatch(probe -> probes.form(probe) == SpatialForm.GIANT)) {
+      tasks.wantInRim(probes.stored.table.id, () -> missed.union(reach.border(true)));
     }
   }
 

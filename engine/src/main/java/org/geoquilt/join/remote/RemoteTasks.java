@@ -22,8 +22,8 @@ public final class RemoteTasks implements AutoCloseable {
     return context.divide(ranges);
   }
 
-  void wantLocally(RemoteProbe request, Supplier<KeyRanges> keys) {
-    context.wantLocally(request, keys);
+  void wantInRim(long table, Supplier<KeyRanges> keys) {
+    context.wantInRim(table, keys);
   }
 
   BatchSource send(KeyRanges ranges, RemoteProbe request) {

@@ -1,71 +1,170 @@
 package org.geoquilt.storage.layer;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import java.util.ArrayList;
+import org.geoquilt.storage.format.Numbers;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import org.geoquilt.storage.TableSegments;
 import java.util.stream.Stream;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.TableSegments.Split;
 
 /**
- * A copy of all that a table had at some keys of another worker, at one version. It stays true at
- * the keys that no later change has touched. It never counts as a replica.
+ * A read-only copy, in memory, of all that a table has at some keys of other workers. Its rows and
+ * tombstones carry their versions, so it answers every snapshot from {@code oldest} to {@code
+ * checked}. It never counts as a replica. See journal/rims.md.
  *
- * @param undeleted the keys at which later changes have only inserted rows, if anything
- * @param copied the table's version when the copy was made
- * @param checked no change after {@code copied} and up to this version touches the keys
+ * <p>However many neighbours it comes from, it has three layers, so a task opens few segments and
+ * their join indexes last. Each layer is a rectangle of keys and versions, which keeps a shape from
+ * being in two of them at one key.
+ *
+ * @param base everything at its keys, up to the version at which it was made
+ * @param recent the later changes at the same keys
+ * @param added everything at the keys that have come since
  */
-public record Rim(
-    KeyRanges keys,
-    KeyRanges undeleted,
-    long copied,
-    long checked,
-    List<SegmentFile> rows,
-    List<SegmentFile> tombstones,
-    long bytes) {
-  /** Takes account of committed changes, which are in order, until one of them is left out. */
-  public Rim after(List<Change> changes) {
-    KeyRanges untouched = keys;
-    KeyRanges intact = undeleted;
-    long reached = checked;
-    for (Change change : changes) {
-      if (change.previous() == reached) {
-        KeyRanges footprint = change.footprint();
-        untouched = untouched.intersects(footprint) ? untouched.minus(footprint) : untouched;
-        for (PartRef part : change.parts()) {
-          intact = part.tombstones() ? intact.minus(part.footprint()) : intact;
-        }
-        reached = change.version();
-      }
-    }
-    return new Rim(untouched, intact, copied, reached, rows, tombstones, bytes);
+public record Rim(RimLayer base, RimLayer recent, RimLayer added, long oldest, long checked) {
+  /** The small layers are folded into the base once they have this share of its size, and more. */
+  private static final int BASE_TO_REST = 8;
+
+  private static final long SMALL_BYTES = 256 << 10;
+
+  /** Returns a rim that has no keys yet. */
+  public static Rim empty(long version) {
+    return new Rim(RimLayer.NONE, RimLayer.NONE, RimLayer.NONE, 0, version);
   }
 
   /**
-   * Adds the rows of the changes after this copy, up to a version that it has been checked against.
-   * The result counts only their bytes.
+   * What a neighbour has sent of some versions.
+   *
+   * @param oldest a row that was deleted at or before this version may be missing from it
    */
-  public Rim plus(Rim inserted) {
-    checkArgument(inserted.copied <= checked, "a deletion may have been missed");
-    KeyRanges both = undeleted.intersection(inserted.keys);
-    List<SegmentFile> all = Stream.concat(rows.stream(), inserted.rows.stream()).toList();
-    // A storage that was attached brings the tombstones of its own rows.
-    List<SegmentFile> deleted =
-        Stream.concat(tombstones.stream(), inserted.tombstones.stream()).toList();
-    return new Rim(both, both, inserted.copied, inserted.copied, all, deleted, inserted.bytes);
+  public record Copy(RimLayer layer, long oldest) {}
+
+  public KeyRanges keys() {
+    return base.keys().union(added.keys());
   }
 
-  public Rim without(KeyRanges others) {
-    return new Rim(
-        keys.minus(others), undeleted.minus(others), copied, checked, rows, tombstones, bytes);
+  public long bytes() {
+    return base.bytes() + recent.bytes() + added.bytes();
   }
 
-  /** The keys at which this has the rows of a log with the same storage, timeline and floor. */
-  public KeyRanges keysOf(ChangeLog log) {
-    if (log.version() < copied || log.version() > checked) {
-      return KeyRanges.NONE;
+  public Stream<SegmentFile> segments() {
+    return Stream.of(base, recent, added).flatMap(RimLayer::segments);
+  }
+
+  /** Returns the version of its newest row or tombstone. All later snapshots see the same. */
+  public long newest() {
+    return segments().mapToLong(file -> file.versions().greatest()).max().orElse(0);
+  }
+
+  /**
+   * Returns the keys outside which nothing has changed between {@code checked} and a version.
+   *
+   * @param known the changes after {@code checked}, in order. Some may be left out
+   */
+  public KeyRanges changedKeys(List<Change> known, long version) {
+    KeyRanges changed = KeyRanges.NONE;
+    long reached = checked;
+    for (Change change : known) {
+      if (reached < version && change.previous() == reached) {
+        changed = changed.union(change.footprint());
+        reached = change.version();
+      }
     }
-    return log.pending().stream().map(PartRef::footprint).reduce(keys, KeyRanges::minus);
+    return reached < version ? KeyRanges.ALL : changed;
+  }
+
+  public boolean hasAnyOf(KeyRanges some) {
+    return base.keys().intersects(some) || added.keys().intersects(some);
+  }
+
+  /** Returns the rim at a later version, up to which no change has touched its keys. */
+  public Rim unchangedAt(long version) {
+    return new Rim(base, recent, added, oldest, version);
+  }
+
+  public Rim without(KeyRanges lost) {
+    return new Rim(base.without(lost), recent.without(lost), added.without(lost), oldest, checked);
+  }
+
+  /** Returns the rim at a later version, given the changes since at every key that had any. */
+  public Rim withChanges(List<Copy> changes, long version, RimLayer.Merger merger) {
+    List<RimLayer> layers = changes.stream().map(Copy::layer).toList();
+    return new Rim(
+        base,
+        merger.extend(recent, base.keys(), layers),
+        merger.extend(added, added.keys(), layers),
+        changes.stream().mapToLong(Copy::oldest).reduce(oldest, Math::max),
+        version);
+  }
+
+  /** Returns a rim of whole copies, whose keys are disjoint and which end at this version. */
+  public static Rim of(List<Copy> copies, long version, RimLayer.Merger merger) {
+    List<RimLayer> layers = copies.stream().map(Copy::layer).toList();
+    KeyRanges keys = layers.stream().map(RimLayer::keys).reduce(KeyRanges.NONE, KeyRanges::union);
+    return new Rim(
+        RimLayer.NONE,
+        RimLayer.NONE,
+        merger.extend(RimLayer.NONE, keys, layers),
+        copies.stream().mapToLong(Copy::oldest).max().orElse(0),
+        version);
+  }
+
+  /** Adds a rim of other keys that {@link #of} has made, and that is at the same version. */
+  public Rim plus(Rim other, RimLayer.Merger merger) {
+    if (other.checked != checked || hasAnyOf(other.keys()) || !other.base.keys().isEmpty()) {
+      throw new IllegalArgumentException("the rims do not fit together");
+    }
+    RimLayer both =
+        added.keys().isEmpty()
+            ? other.added
+            : merger.extend(added, added.keys().union(other.keys()), List.of(other.added));
+    return new Rim(base, recent, both, Math.max(oldest, other.oldest), checked);
+  }
+
+  /** Returns the same rows in one layer, if the small ones have grown dear to rewrite. */
+  public Rim compacted(RimLayer.Merger merger) {
+    if (recent.bytes() + added.bytes() <= base.bytes() / BASE_TO_REST + SMALL_BYTES) {
+      return this;
+    }
+    RimLayer all =
+        base.keys().isEmpty() ? added : merger.extend(base, keys(), List.of(recent, added));
+    return new Rim(all, RimLayer.NONE, RimLayer.NONE, oldest, checked);
+  }
+
+  /** Whether it had better be copied anew, since it never drops a deleted row. */
+  public boolean isMostlyDead() {
+    List<RimLayer> layers = List.of(base, recent, added);
+    return bytes() > SMALL_BYTES
+        && 2 * countRows(layers, RimLayer::tombstones) > countRows(layers, RimLayer::rows);
+  }
+
+  private static long countRows(List<RimLayer> layers, Function<RimLayer, List<SegmentFile>> kind) {
+    return layers.stream().map(kind).flatMap(List::stream).mapToLong(SegmentFile::rows).sum();
+  }
+
+  /** Returns what the table had at a version that this answers, at all but some keys. */
+  public TableSegments view(long version, KeyRanges unwanted) {
+    List<Split> rows = new ArrayList<>();
+    List<Split> tombstones = new ArrayList<>();
+    for (RimLayer layer : List.of(base, recent, added)) {
+      KeyRanges keys = layer.keys().minus(unwanted);
+      if (!keys.isEmpty()) {
+        layer.rows().forEach(file -> rows.add(split(file, keys, version)));
+        layer.tombstones().forEach(file -> tombstones.add(split(file, keys, version)));
+      }
+    }
+    return new TableSegments(keys().minus(unwanted), rows, tombstones);
+  }
+
+  private static Split split(SegmentFile file, KeyRanges keys, long version) {
+    Numbers versions = file.versions();
+    BitSet later = new BitSet(0);
+    for (int row = 0; versions.greatest() > version && row < file.rows(); row++) {
+      later.set(row, versions.get(row) > version);
+    }
+    return new Split(file, keys, 0, later);
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.storage.layer.Piece;
+import org.geoquilt.storage.layer.RimLayer;
 import java.io.ByteArrayOutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -21,27 +23,24 @@ import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a {@link Rim} from a peer into memory, by the call that a repair uses. */
+/** Copies the layers of a {@link Rim} from a peer into memory, by the call that a repair uses. */
 public record RimFetch(SegmentStore store, PeerRoutes peers) {
   private static final Logger LOG = LoggerFactory.getLogger(RimFetch.class);
 
   /**
-   * Copies the changes after a version. Returns nothing if the peer fails, lacks all the keys, or
-   * has more bytes there.
+   * Copies the changes after a version, up to the log's. Returns nothing if the peer fails, lacks
+   * some of those changes or keys, or has more bytes there.
    */
-  public Optional<Rim> copy(
+  public Optional<Rim.Copy> copy(
       String peer, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
     var request =
         LayerTransfer.request(
-            store,
-            log,
-            new LayerMap.Gap(keys, after, log.version()),
-            Rewrite.Output.ROWS,
-            Rewrite.Output.TOMBSTONES);
+            store, log, new LayerMap.Gap(keys, after, log.version()), Rewrite.Output.values());
     try (var call = peers.open(peer, SegmentProtocol.EXPORT_LAYER, request)) {
       return Optional.ofNullable(call.next())
           .flatMap(SegmentProtocol.LayerChunk::layer)
           .filter(layer -> layer.from() == after && layer.through() == log.version())
+          .filter(layer -> layer.keys().equals(keys))
           .flatMap(layer -> receive(layer, call::next, mostBytes));
     } catch (RpcException | SqlException e) {
       LOG.info("could not copy a rim of table {} from {}: {}", log.storage(), peer, e.getMessage());
@@ -49,13 +48,20 @@ public record RimFetch(SegmentStore store, PeerRoutes peers) {
     }
   }
 
-  /** An empty chunk ends each of the layer's parts. */
-  private static Optional<Rim> receive(
+  /**
+   * An empty chunk ends each of the layer's parts. The archived ones come last and are not read, so
+   * the copy answers no version that needs them.
+   */
+  private static Optional<Rim.Copy> receive(
       Layer layer, Supplier<SegmentProtocol.LayerChunk> chunks, long mostBytes) {
-    List<SegmentFile> rows = new ArrayList<>();
-    List<SegmentFile> tombstones = new ArrayList<>();
+    byte[][] files = new byte[2][];
+    long oldest = Math.min(layer.header().oldest(), layer.through());
     long size = 0;
-    for (PartRef part : layer.parts()) {
+    for (Piece piece : layer.pieces()) {
+      if (piece.isArchived()) {
+        oldest = Math.max(oldest, piece.deletedBy());
+        continue;
+      }
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       SegmentProtocol.LayerChunk chunk;
       do {
@@ -66,11 +72,8 @@ public record RimFetch(SegmentStore store, PeerRoutes peers) {
         size += chunk.bytes().length;
         bytes.writeBytes(chunk.bytes());
       } while (chunk.bytes().length > 0);
-      (part.tombstones() ? tombstones : rows)
-          .add(new SegmentFile(MemorySegment.ofArray(bytes.toByteArray()), "a rim"));
+      files[piece.part().tombstones() ? 1 : 0] = bytes.toByteArray();
     }
-    return Optional.of(
-        new Rim(
-            layer.keys(), layer.keys(), layer.through(), layer.through(), rows, tombstones, size));
+    return Optional.of(new Rim.Copy(RimLayer.of(layer.keys(), files[0], files[1]), oldest));
   }
 }

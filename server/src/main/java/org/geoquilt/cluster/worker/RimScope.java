@@ -20,11 +20,6 @@ import org.geoquilt.storage.TableSegments;
  * worker's own segments and its {@link RimCache}.
  */
 record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
-  /** Whether the plan asks only about the surroundings of rows that are stored here. */
-  static boolean asksNearby(Plan plan) {
-    return plan instanceof HaloScan || (plan instanceof RemoteProbe probe && probe.table() >= 0);
-  }
-
   BatchSource open(Plan plan) {
     return OperatorFactory.open(plan, this, StoredTableOperators::open);
   }
@@ -45,8 +40,8 @@ record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
   }
 
   @Override
-  public void wantLocally(Plan plan, Supplier<KeyRanges> keys) {
-    task.wantLocally(plan, keys);
+  public void wantInRim(long id, Supplier<KeyRanges> keys) {
+    task.wantInRim(id, keys);
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class TaskService {
     this.scheduler = new TaskScheduler(cores, memory);
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
-    this.rims = new RimCache(store.layers(), dispatcher);
+    this.rims = new RimCache(store, dispatcher);
     this.profiler = new KeyProfiler(cores);
     noteStoredBytes();
   }
@@ -235,7 +235,7 @@ public final class TaskService {
             environment.store.newRefs(),
             environment.store.equals(store)
                 ? rims
-                : new RimCache(environment.store.layers(), dispatcher),
+                : new RimCache(environment.store, dispatcher),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =

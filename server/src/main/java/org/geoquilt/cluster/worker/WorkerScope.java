@@ -147,17 +147,21 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public TableSegments tableWithRims(long id) {
-    return viewsWithRims.computeIfAbsent(id, _ -> rims.extend(decodedTable(id).log(), table(id)));
+    return viewsWithRims.computeIfAbsent(
+        id, _ -> rims.extend(decodedTable(id).log(), table(id), this));
   }
 
-  /** A question about shapes beyond the border is answered here, at the keys that have copies. */
+  /** A halo is read here, at the keys at which all its tables have copies. */
   @Override
   public BatchSource delegate(KeyRanges ranges, Plan plan) {
-    KeyRanges here = ranges.intersection(localKeys(plan));
-    KeyRanges elsewhere = ranges.minus(here);
-    if (plan instanceof HaloScan) {
-      wantLocally(plan, () -> elsewhere);
+    Set<Long> ids = plan instanceof HaloScan ? ReferencedTables.of(plan) : Set.of();
+    if (ids.isEmpty() || !ids.stream().allMatch(this::mayHaveRim)) {
+      return super.delegate(ranges, plan);
     }
+    KeyRanges here =
+        ids.stream().map(id -> tableWithRims(id).held()).reduce(ranges, KeyRanges::intersection);
+    KeyRanges elsewhere = ranges.minus(here);
+    ids.forEach(id -> wantInRim(id, () -> elsewhere));
     if (here.isEmpty()) {
       return super.delegate(ranges, plan);
     }
@@ -166,28 +170,14 @@ final class WorkerScope extends QueryScope {
   }
 
   @Override
-  public void wantLocally(Plan plan, Supplier<KeyRanges> keys) {
-    for (long id : tablesWithRims(plan)) {
+  public void wantInRim(long id, Supplier<KeyRanges> keys) {
+    if (mayHaveRim(id)) {
       rims.noteMiss(decodedTable(id).log(), keys.get().minus(tableWithRims(id).held()));
     }
   }
 
-  /** Returns the keys at which a plan that is delegated runs on this worker, from its copies. */
-  private KeyRanges localKeys(Plan plan) {
-    return tablesWithRims(plan).stream()
-        .map(id -> tableWithRims(id).held())
-        .reduce(KeyRanges::intersection)
-        .orElse(KeyRanges.NONE);
-  }
-
-  /** All that the plan reads, or none if copies cannot serve it. */
-  private Set<Long> tablesWithRims(Plan plan) {
-    Set<Long> ids = RimScope.asksNearby(plan) ? ReferencedTables.of(plan) : Set.of();
-    return ids.stream()
-            .map(this::decodedTable)
-            .anyMatch(table -> table.geometry().isMostlyPoints() || table.log().delta().isPresent())
-        ? Set.of()
-        : ids;
+  private boolean mayHaveRim(long id) {
+    return !decodedTable(id).geometry().isMostlyPoints() && decodedTable(id).log().delta().isEmpty();
   }
 
   @Override

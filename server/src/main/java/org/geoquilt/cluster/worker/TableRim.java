@@ -1,0 +1,258 @@
+package org.geoquilt.cluster.worker;
+
+import org.geoquilt.storage.layer.Rim;
+import java.util.ArrayList;
+import org.geoquilt.storage.layer.RimLayer;
+import java.util.List;
+import org.geoquilt.storage.layer.Change;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import com.google.common.collect.Lists;
+import org.geoquilt.storage.format.SegmentFile;
+import java.util.function.LongSupplier;
+import org.geoquilt.geometry.KeyRanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.locks.ReentrantLock;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.layer.LayerStore;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.tiling.ReplicaSet;
+import java.util.function.UnaryOperator;
+import org.geoquilt.storage.TableSegments;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * The {@link Rim} of one table, and the keys that its tasks have missed. A task that finds it out
+ * of date has the changes fetched, and all tasks share that fetch. Thread-safe.
+ */
+final class TableRim {
+  private static final Logger LOG = LoggerFactory.getLogger(TableRim.class);
+
+  /** Few ranges also take in the keys between those that were asked for, which come next. */
+  private static final int RANGES_OF_A_COPY = 64;
+
+  private static final int REMEMBERED_RANGES = 1024;
+
+  /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
+  private static final Duration REST = Duration.ofSeconds(30);
+
+  private final long storage;
+  private final LayerStore layers;
+  private final Volume scratch;
+  private final RimSource source;
+
+  /** How many more bytes the rims of all tables may take. */
+  private final LongSupplier room;
+
+  private final AtomicReference<Rim> rim;
+
+  /** Whoever changes the rim's rows or keys holds it. */
+  private final ReentrantLock updating = new ReentrantLock();
+
+  private volatile View lastView;
+  volatile long usedAt = System.nanoTime();
+
+  // These are guarded by this.
+  private ChangeLog newestLog;
+  private CompletableFuture<Void> catchingUp = CompletableFuture.completedFuture(null);
+  private KeyRanges missedOnce = KeyRanges.NONE;
+  private KeyRanges wanted = KeyRanges.NONE;
+  private KeyRanges resting = KeyRanges.NONE;
+  private long restingSince;
+
+  /** The copies as the last task saw them. Until a change adds a row, the next sees the same. */
+  private record View(List<Object> of, TableSegments copies) {}
+
+  TableRim(ChangeLog log, LayerStore layers, Volume scratch, RimSource source, LongSupplier room) {
+    storage = log.storage();
+    this.layers = layers;
+    this.scratch = scratch;
+    this.source = source;
+    this.room = room;
+    newestLog = log.withPending(List.of());
+    rim = new AtomicReference<>(Rim.empty(log.version()));
+  }
+
+  long bytes() {
+    return rim.get().bytes();
+  }
+
+  /** Whether a change that a log names has touched the rim, and has not been fetched. */
+  boolean isBehind(ChangeLog log) {
+    Rim known = rim.get();
+    if (log.version() <= known.checked()) {
+      return false;
+    } else if (known.hasAnyOf(changedKeys(known, log.version()))) {
+      return true;
+    }
+    rim.compareAndSet(known, known.unchangedAt(log.version()));
+    return false;
+  }
+
+  private KeyRanges changedKeys(Rim known, long version) {
+    return version <= known.checked()
+        ? KeyRanges.NONE
+        : known.changedKeys(layers.changesAfter(storage, known.checked()), version);
+  }
+
+  /** Returns the copies that are true of a log, at the keys that the worker does not hold. */
+  TableSegments view(ChangeLog log, KeyRanges held) {
+    usedAt = System.nanoTime();
+    Rim known = rim.get();
+    if (log.version() < known.oldest()) {
+      return TableSegments.NOTHING;
+    }
+    KeyRanges unwanted = held;
+    for (KeyRanges keys : Lists.transform(log.pending(), PartRef::footprint)) {
+      unwanted = unwanted.union(keys);
+    }
+    KeyRanges changed = changedKeys(known, log.version());
+    unwanted = known.hasAnyOf(changed) ? unwanted.union(changed) : unwanted;
+    long version = Math.min(log.version(), known.newest());
+    List<Object> of = List.of(known.base(), known.recent(), known.added(), version, unwanted);
+    View view = lastView;
+    if (view == null || !view.of.equals(of)) {
+      view = new View(of, known.view(version, unwanted));
+      lastView = view;
+    }
+    return view.copies;
+  }
+
+  /** Starts to fetch the changes up to a log's version, unless a fetch is under way. */
+  synchronized Future<Void> catchUp(ChangeLog log) {
+    hear(log);
+    if (catchingUp.isDone()) {
+      catchingUp =
+          CompletableFuture.runAsync(
+              () -> update(known -> advanced(known, newestLog())), Thread::startVirtualThread);
+    }
+    return catchingUp;
+  }
+
+  private synchronized void hear(ChangeLog log) {
+    newestLog = log.version() > newestLog.version() ? log.withPending(List.of()) : newestLog;
+  }
+
+  private synchronized ChangeLog newestLog() {
+    return newestLog;
+  }
+
+  /** A rim only saves calls, so one that cannot be updated is given up. */
+  private void update(UnaryOperator<Rim> change) {
+    updating.lock();
+    try {
+      Rim before = rim.get();
+      Rim after = Rim.empty(before.checked());
+      try {
+        after = change.apply(before);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOG.warn("the rim of table {} is given up", storage, e);
+      }
+      if (!after.equals(before)) {
+        rim.set(after);
+        List<SegmentFile> kept = after.segments().toList();
+        before.segments().filter(file -> !kept.contains(file)).forEach(SegmentFile::markClosed);
+      }
+    } finally {
+      updating.unlock();
+    }
+  }
+
+  /** Returns a rim at a log's version, without the changed keys that could not be fetched. */
+  private Rim advanced(Rim known, ChangeLog log) {
+    if (log.version() <= known.checked()) {
+      return known;
+    }
+    KeyRanges changed = known.keys().intersection(changedKeys(known, log.version()));
+    List<Rim.Copy> copies = source.changes(log, known.checked(), changed, room.getAsLong());
+    return known
+        .without(lacking(changed, copies))
+        .withChanges(copies, log.version(), new RimLayer.Merger(log, scratch));
+  }
+
+  private static KeyRanges lacking(KeyRanges keys, List<Rim.Copy> copies) {
+    return copies.stream().map(copy -> copy.layer().keys()).reduce(keys, KeyRanges::minus);
+  }
+
+  /** Notes that a task had to ask another worker about these keys. */
+  synchronized void noteMiss(ChangeLog log, KeyRanges keys) {
+    hear(log);
+    wanted = wanted.union(missedOnce.intersection(keys)).coarsen(REMEMBERED_RANGES);
+    missedOnce = missedOnce.union(keys).coarsen(REMEMBERED_RANGES);
+  }
+
+  private synchronized KeyRanges takeWanted() {
+    resting = System.nanoTime() - restingSince > REST.toNanos() ? KeyRanges.NONE : resting;
+    KeyRanges taken = wanted.minus(resting);
+    wanted = KeyRanges.NONE;
+    return taken;
+  }
+
+  private synchronized void rest(KeyRanges keys) {
+    restingSince = resting.isEmpty() ? System.nanoTime() : restingSince;
+    resting = resting.union(keys);
+  }
+
+  /** Copies the keys that have been missed twice, and merges the layers. For one thread. */
+  void refresh() {
+    KeyRanges missed = takeWanted();
+    if (!missed.isEmpty()) {
+      addKeys(missed.minus(rim.get().keys()));
+    }
+    update(
+        known ->
+            known.isMostlyDead()
+                ? Rim.empty(known.checked())
+                : known.compacted(new RimLayer.Merger(newestLog(), scratch)));
+    // The worker may soon forget the changes that it has heard of.
+    Rim known = rim.get();
+    for (Change change : layers.changesAfter(storage, known.checked())) {
+      if (change.previous() != known.checked() || known.hasAnyOf(change.footprint())) {
+        break;
+      }
+      rim.compareAndSet(known, known.unchangedAt(change.version()));
+      known = rim.get();
+    }
+  }
+
+  /** No query waits for the large copies, so only their last step excludes other updates. */
+  private void addKeys(KeyRanges missing) {
+    ChangeLog log = newestLog();
+    List<Rim.Copy> copies = new ArrayList<>();
+    long left = room.getAsLong();
+    for (ReplicaSet set : source.neighbours(KeyRanges.ALL)) {
+      KeyRanges share = missing.intersection(log.footprint()).intersection(set.keys());
+      if (!share.isEmpty()) {
+        KeyRanges around = share.coarsen(RANGES_OF_A_COPY).intersection(log.footprint());
+        KeyRanges keys = around.intersection(set.keys()).minus(rim.get().keys());
+        Optional<Rim.Copy> copy = source.copy(set.replicas(), log, log.floor(), keys, left);
+        copy.ifPresentOrElse(copies::add, () -> rest(share));
+        left -= copy.map(made -> made.layer().bytes()).orElse(0L);
+      }
+    }
+    if (copies.isEmpty()) {
+      return;
+    }
+    Rim copied = Rim.of(copies, log.version(), new RimLayer.Merger(log, scratch));
+    update(
+        known -> {
+          ChangeLog newest = newestLog();
+          Rim old = advanced(known, newest);
+          Rim added = advanced(copied, newest);
+          // The old keys may have been checked against changes that no task has named yet.
+          KeyRanges changed = changedKeys(added, old.checked());
+          return old.plus(
+              added.without(changed).unchangedAt(old.checked()),
+              new RimLayer.Merger(newest, scratch));
+        });
+  }
+
+  /** Lets go of the segments. */
+  void close() {
+    update(known -> Rim.empty(known.checked()));
+  }
+}
