@@ -1,18 +1,18 @@
 package org.geoquilt.join;
 
-import org.geoquilt.plan.JoinEdge;
-import org.geoquilt.plan.JoinSide;
-import org.geoquilt.storage.TableSegments;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredTable;
+import org.geoquilt.storage.TableSegments;
 
 /** What the scans and joins of one pipeline share: their task, and its view of each table. */
 public final class JoinContext {

@@ -60,8 +60,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
     TaskContext context = task.context;
     joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
-    dispatcher =
-        new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, task);
+    dispatcher = new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, task);
     joinOutput =
         new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }

@@ -52,7 +52,8 @@ public record JoinEdge(
 
   /** Whether shapes probe other shapes that they touch, which may lie just beyond the border. */
   public boolean readsRims() {
-    return (strategy == JoinStrategy.REMOTE_PROBE || atReferencePoint()) && findsIndexedMatchesAtPoints();
+    return (strategy == JoinStrategy.REMOTE_PROBE || atReferencePoint())
+        && findsIndexedMatchesAtPoints();
   }
 
   /** This edge, after its input's columns and the side's have moved. */

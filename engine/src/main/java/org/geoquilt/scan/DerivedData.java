@@ -1,7 +1,6 @@
 package org.geoquilt.scan;
 
 import com.google.common.base.Suppliers;
-import org.geoquilt.geometry.Grid;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.IndexedShape;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
@@ -203,7 +203,9 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     RunsInRanges runs = runsIn(ranges);
     BitSet rows = new BitSet();
     boolean placed = false;
-    for (int run = runs.meeting().nextSetBit(0); run >= 0; run = runs.meeting().nextSetBit(run + 1)) {
+    for (int run = runs.meeting().nextSetBit(0);
+        run >= 0;
+        run = runs.meeting().nextSetBit(run + 1)) {
       int first = run * Segment.RUN_ROWS;
       // The rows that have no place come first.
       placed = placed || !Grid.mayBePlaceless(segment.homeKey(first));

@@ -1,9 +1,9 @@
 package org.geoquilt.storage;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 
 /**

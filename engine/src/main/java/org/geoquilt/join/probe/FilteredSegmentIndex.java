@@ -1,11 +1,9 @@
 package org.geoquilt.join.probe;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
 import java.util.function.Predicate;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.SpatialForm;

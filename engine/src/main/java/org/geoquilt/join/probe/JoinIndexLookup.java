@@ -1,9 +1,9 @@
 package org.geoquilt.join.probe;
 
-import java.util.Arrays;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -11,16 +11,12 @@ import java.util.List;
 import java.util.Set;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.join.index.PairList;
-import org.geoquilt.join.index.ReferencePoint;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
 import org.geoquilt.scan.DerivedData;
-import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;

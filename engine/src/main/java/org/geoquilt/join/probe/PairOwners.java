@@ -1,14 +1,15 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.geometry.Box;
-import org.geoquilt.storage.Segment;
 import java.util.BitSet;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.ReferencePoint;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
-import org.geoquilt.join.index.ReferencePoint;
 import org.geoquilt.scan.StoredColumn;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.scan.DerivedData;
+import org.geoquilt.storage.Segment;
+
 /**
  * Tells which pairs of stored shapes have their {@link ReferencePoint}s among some keys. That point
  * lies in both boxes, so only a pair whose boxes both cross the keys' border needs to be read.

@@ -53,7 +53,9 @@ record ProbeReach(BatchIndex probes, Box extent) {
     return isGiant(probe) ? keys.intersects(ofGiant(probe)) : keys.intersects(probes.reach(probe));
   }
 
-  /** Whether a probe is a giant that can have no match outside the keys, though its box leaves them. */
+  /**
+   * Whether a probe is a giant that can have no match outside the keys, though its box leaves them.
+   */
   boolean isGiantWithin(int probe, KeyRanges keys) {
     return isGiant(probe) && keys.contains(ofGiant(probe));
   }

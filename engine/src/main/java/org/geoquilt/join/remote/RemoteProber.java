@@ -1,6 +1,5 @@
 package org.geoquilt.join.remote;
 
-import org.geoquilt.plan.JoinSide;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,6 +27,7 @@ import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.join.probe.ShapeSearch.Witnessed;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.scan.StoredColumn;
 

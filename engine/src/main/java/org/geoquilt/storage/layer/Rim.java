@@ -1,15 +1,15 @@
 package org.geoquilt.storage.layer;
 
 import java.util.ArrayList;
-import org.geoquilt.storage.format.Numbers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import org.geoquilt.storage.TableSegments;
 import java.util.stream.Stream;
-import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
+import org.geoquilt.storage.format.Numbers;
+import org.geoquilt.storage.format.SegmentFile;
 
 /**
  * A read-only copy, in memory, of all that a table has at some keys of other workers. Its rows and

@@ -1,17 +1,18 @@
 package org.geoquilt.storage.layer;
 
-import java.io.IOException;
-import org.geoquilt.storage.disk.DiskErrors;
-import java.util.ArrayList;
-import org.geoquilt.storage.disk.Volume;
 import java.io.ByteArrayOutputStream;
-import org.geoquilt.storage.PartRef;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.storage.LayerHeader;
-import org.geoquilt.storage.format.SegmentFile;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
-import java.lang.foreign.MemorySegment;
+import org.geoquilt.storage.LayerHeader;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.disk.DiskErrors;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+
 /**
  * The rows and tombstones of some versions at some keys, as segments in memory that have a column
  * of versions. A segment may cover more than those keys, and none is empty.
@@ -27,7 +28,8 @@ public record RimLayer(
   }
 
   private static List<SegmentFile> open(byte[] bytes) {
-    SegmentFile file = bytes == null ? null : new SegmentFile(MemorySegment.ofArray(bytes), "a rim");
+    SegmentFile file =
+        bytes == null ? null : new SegmentFile(MemorySegment.ofArray(bytes), "a rim");
     return file == null || file.rows() == 0 ? List.of() : List.of(file);
   }
 
@@ -76,7 +78,8 @@ public record RimLayer(
 
     private static void addInputs(RimLayer layer, KeyRanges keys, List<LayerMerger.Input> inputs) {
       KeyRanges share = layer.keys.intersection(keys);
-      for (SegmentFile file : share.isEmpty() ? List.<SegmentFile>of() : layer.segments().toList()) {
+      for (SegmentFile file :
+          share.isEmpty() ? List.<SegmentFile>of() : layer.segments().toList()) {
         PartRef part = new PartRef(file.part(), layer.tombstones.contains(file), share);
         inputs.add(new LayerMerger.Input(Piece.whole(part, Piece.OWN_VERSIONS), file, share));
       }

@@ -136,7 +136,8 @@ public final class ScatteredCluster {
   private TableSegments rimsOf(RandomTable table, KeyRanges held) {
     int share = pathChoices.nextInt(4);
     KeyRanges copied =
-        KeyRanges.of(tiles.stream().filter(_ -> pathChoices.nextInt(3) < share).toList()).minus(held);
+        KeyRanges.of(tiles.stream().filter(_ -> pathChoices.nextInt(3) < share).toList())
+            .minus(held);
     KeyRanges keys =
         copied.minus(
             KeyRanges.of(tiles.stream().filter(_ -> pathChoices.nextInt(20) == 0).toList()));
@@ -216,7 +217,8 @@ public final class ScatteredCluster {
   }
 
   public Task gateway() {
-    return new Task(new Worker(KeyRanges.NONE, Map.of(), Map.of(), new ShuffleFiles()), KeyRanges.NONE);
+    return new Task(
+        new Worker(KeyRanges.NONE, Map.of(), Map.of(), new ShuffleFiles()), KeyRanges.NONE);
   }
 
   private List<Task> tasks(KeyRanges ranges) {

@@ -1,24 +1,19 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.storage.layer.Piece;
-import org.geoquilt.storage.layer.RimLayer;
 import java.io.ByteArrayOutputStream;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
-import org.geoquilt.storage.PartRef;
-import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Layer;
 import org.geoquilt.storage.layer.LayerMap;
+import org.geoquilt.storage.layer.Piece;
 import org.geoquilt.storage.layer.Rewrite;
 import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.storage.layer.RimLayer;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,22 +1,22 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.storage.layer.Rim;
-import java.util.concurrent.TimeoutException;
-import java.util.List;
-import org.geoquilt.storage.store.SegmentStore;
-import org.geoquilt.storage.AddedColumn;
-import java.util.Optional;
-import java.util.concurrent.Future;
-import org.geoquilt.geometry.KeyRanges;
-import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
-import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.storage.TableSegments;
-import java.util.concurrent.ExecutionException;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.QueryScope;
-import java.util.concurrent.TimeUnit;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.AddedColumn;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.storage.store.SegmentStore;
 
 /**
  * Ghost cells, on demand: a worker's copies of the shapes just beyond its border. Keys that its
@@ -62,7 +62,9 @@ public final class RimCache {
     source = new RimSource(fetch, dispatcher);
   }
 
-  /** Adds to the worker's own view of a log the copies that are true of it. It may wait for them. */
+  /**
+   * Adds to the worker's own view of a log the copies that are true of it. It may wait for them.
+   */
   TableSegments extend(ChangeLog log, TableSegments own, QueryScope task) {
     TableRim table = log.delta().isPresent() ? null : tables.get(new History(log));
     if (table == null) {

@@ -9,9 +9,7 @@ import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.ShuffleFiles;
-import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.RemoteProbe;
 import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.storage.TableSegments;
 

@@ -1,24 +1,24 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.storage.layer.Rim;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.Callable;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Collections;
-import org.geoquilt.geometry.KeyRanges;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.tiling.ReplicaSet;
 import java.util.concurrent.ExecutionException;
-import java.util.Comparator;
-import org.geoquilt.cluster.health.PeerMonitor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
-import java.util.concurrent.FutureTask;
+import org.geoquilt.cluster.health.PeerMonitor;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.tiling.ReplicaSet;
 
 /** Gets the rows of a {@link Rim} from the neighbours that hold its keys, from all at once. */
 final class RimSource {
@@ -69,7 +69,8 @@ final class RimSource {
     Collections.shuffle(mirrors);
     mirrors.sort(Comparator.comparing(mirror -> !peers.health().isHealthy(mirror)));
     for (String mirror : room > 0 ? mirrors : List.<String>of()) {
-      Optional<Rim.Copy> copy = whileAlive(mirror, () -> fetch.copy(mirror, log, after, keys, room));
+      Optional<Rim.Copy> copy =
+          whileAlive(mirror, () -> fetch.copy(mirror, log, after, keys, room));
       if (copy.isPresent()) {
         return copy;
       }

@@ -1,29 +1,29 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.storage.layer.Rim;
-import java.util.ArrayList;
-import org.geoquilt.storage.layer.RimLayer;
-import java.util.List;
-import org.geoquilt.storage.layer.Change;
-import java.util.Optional;
-import java.util.concurrent.Future;
 import com.google.common.collect.Lists;
-import org.geoquilt.storage.format.SegmentFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PartRef;
+import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.layer.Change;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.layer.LayerStore;
+import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.storage.layer.RimLayer;
+import org.geoquilt.tiling.ReplicaSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.locks.ReentrantLock;
-import org.geoquilt.storage.PartRef;
-import org.geoquilt.storage.layer.LayerStore;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.tiling.ReplicaSet;
-import java.util.function.UnaryOperator;
-import org.geoquilt.storage.TableSegments;
-import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The {@link Rim} of one table, and the keys that its tasks have missed. A task that finds it out

@@ -233,9 +233,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
-            environment.store.equals(store)
-                ? rims
-                : new RimCache(environment.store, dispatcher),
+            environment.store.equals(store) ? rims : new RimCache(environment.store, dispatcher),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =

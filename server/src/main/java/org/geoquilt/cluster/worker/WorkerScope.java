@@ -177,7 +177,8 @@ final class WorkerScope extends QueryScope {
   }
 
   private boolean mayHaveRim(long id) {
-    return !decodedTable(id).geometry().isMostlyPoints() && decodedTable(id).log().delta().isEmpty();
+    return !decodedTable(id).geometry().isMostlyPoints()
+        && decodedTable(id).log().delta().isEmpty();
   }
 
   @Override
