@@ -530,3 +530,5 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `RetiredLogTest` | It follows a signature. | It is as strict. |
 | the outage `hot-group`, now `bench/hot-group` | It forbids moves by work while it takes its baseline, since those now come within 20 s and would count as no gain. | Its limits, workload and times are the same. Its crowd of 400 clients now always meets the uncured region. |
 | `IdleCoresTest` | A rehearsal needs half of the processors idle, and not an eighth. | It is as strict, about the new rule. |
+| `ParallelExportTest` | `query --files` no longer reads shards. So each query is now read four ways: in shards of a `SELECT` as before, in shards of a `COPY`, in files and whole. | It is stricter, since it also demands the order. The tests of shared snapshots and of chance read shards without writing files. |
+| `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `HiddenOrderTest` | `toFiles` takes one connection, and reports two tasks. The test of `shards-follow-hidden-places` is no longer expected to fail. | They are as strict. |

@@ -35,7 +35,11 @@ final class QueryBar implements RowCounter, AutoCloseable {
 
   @Override
   public void begin(String task, long total) {
-    watcher = RowBar.isWatched() ? Thread.startVirtualThread(() -> watch(task)) : null;
+    if (total == UNKNOWN_TOTAL) {
+      watcher = RowBar.isWatched() ? Thread.startVirtualThread(() -> watch(task)) : null;
+    } else {
+      startCounting(task, total);
+    }
   }
 
   private void watch(String task) {
@@ -63,13 +67,17 @@ final class QueryBar implements RowCounter, AutoCloseable {
   @Override
   public void row() {
     if (!writing) {
-      writing = true;
-      stopWatching();
-      if (countsRows) {
-        rows.begin("Writing", UNKNOWN_TOTAL);
-      }
+      startCounting("Fetching", UNKNOWN_TOTAL);
     }
     rows.row();
+  }
+
+  private void startCounting(String task, long total) {
+    writing = true;
+    stopWatching();
+    if (countsRows) {
+      rows.begin(task, total);
+    }
   }
 
   private void stopWatching() {

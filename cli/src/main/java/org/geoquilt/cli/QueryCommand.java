@@ -12,8 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import org.geoquilt.bench.mix.BenchServer;
-import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.source.OutputPlace;
@@ -64,7 +62,7 @@ final class QueryCommand implements Callable<Integer> {
   @Option(
       names = "--files",
       paramLabel = "N",
-      description = "Write N files side by side, through all gateways, as FILE-1-of-N and so on.")
+      description = "Write N files of equal shares side by side, as FILE-1-of-N and so on.")
   Integer files;
 
   @Mixin ServerOption target;
@@ -108,14 +106,11 @@ final class QueryCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void writeFiles(Export export, String application)
-      throws IOException, SQLException, InterruptedException {
-    BenchServer server = target.server();
+  private void writeFiles(Export export, String application) throws IOException, SQLException {
     long rows;
-    try (SnapshotReaders readers =
-            new SnapshotReaders(number -> server.open(number, application), files);
-        RowBar progress = new RowBar()) {
-      rows = export.toFiles(readers, output, progress);
+    try (Connection connection = target.server().open(application);
+        QueryBar progress = new QueryBar(target.server(), application, true)) {
+      rows = export.toFiles(connection, output, files, progress);
     }
     place.publish();
     System.out.printf(

@@ -23,8 +23,15 @@ public final class ExportedShapes {
     if (!hasMeasures && Dimensions.of(shape).hasM()) {
       hasMeasures = true;
     }
-    boolean isKnown = shape.getSRID() != 0;
-    if (!shape.isEmpty() && hasSystem.computeIfAbsent(column, _ -> isKnown) != isKnown) {
+    if (!shape.isEmpty()) {
+      addPlaced(column, shape.getSRID());
+    }
+  }
+
+  /** The same for a shape that is not empty, and has no M. */
+  public void addPlaced(String column, int srid) {
+    boolean isKnown = srid != 0;
+    if (hasSystem.computeIfAbsent(column, _ -> isKnown) != isKnown) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "some shapes of %s have an SRID and others have none, so they cannot be written in one system"

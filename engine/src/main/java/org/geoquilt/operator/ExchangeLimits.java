@@ -20,6 +20,8 @@ public record ExchangeLimits(
   public static final ExchangeLimits USUAL =
       new ExchangeLimits(1 << 18, 1 << 17, 32 << 20, 8, 256 << 10, 8 << 20);
 
+  private static final int MOST_RANGES = 256;
+
   /** The usual limits, in proportion to this many gathered rows. */
   public static ExchangeLimits ofRows(long rows) {
     return rows >= USUAL.gatherRows
@@ -52,6 +54,22 @@ public record ExchangeLimits(
   public Exchange.Size ofShuffle(int workers) {
     return new Exchange.Size(
         Math.max(gatherRows, gatherRows / 64 * workers), Math.max(bytes, bytes / 128 * workers));
+  }
+
+  /**
+   * Into how many ranges a sort is cut. Each should be sorted in a core's cache, and sent while the
+   * next are sorted. But every range is a stream from every writer, so their number is bounded.
+   */
+  public int sortedRanges(Exchange.Size size, int readers) {
+    long wanted =
+        Math.max(size.rows() / Math.max(1, gatherRows / 4), size.bytes() / Math.max(1, bytes / 4));
+    long most = Math.clamp(gatherRows / 8, 8, MOST_RANGES);
+    return readers * Math.ceilDiv(Math.clamp(wanted, 1, (int) most), readers);
+  }
+
+  /** How many ranks a task that has so many rows holds at a time. */
+  public int rankedAtOnce(long rows) {
+    return (int) Math.min(8 * USUAL.gatherRows, Math.max(8 * gatherRows, Math.ceilDiv(rows, 4)));
   }
 
   /** How many shuffle files a task reads directly, however small they are. */

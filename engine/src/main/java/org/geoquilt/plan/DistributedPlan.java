@@ -7,7 +7,9 @@ package org.geoquilt.plan;
 public sealed interface DistributedPlan extends Plan
     permits BorderScan,
         Broadcast,
+        CopyOutput,
         FewRows,
+        Rank,
         TableWrite,
         FinalAggregate,
         Gather,

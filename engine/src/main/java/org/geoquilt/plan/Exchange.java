@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.geometry.KeyRanges;
@@ -72,8 +73,53 @@ public sealed interface Exchange extends DistributedPlan {
    * The partitions [from, to) of a write's shuffle file for the task's ranges.
    *
    * @param lineage the {@link Write}, usually as a {@link SharedPlan}
+   * @param edition the only file that will do, if the reader relies on the order of its rows
    */
-  record Read(String id, Plan lineage, List<Type> types, int from, int to) implements Exchange {}
+  record Read(
+      String id, Plan lineage, List<Type> types, int from, int to, Optional<Edition> edition)
+      implements Exchange {}
+
+  /**
+   * One filling of a shuffle file that has one partition. Another may have the rows in another
+   * order.
+   */
+  record Edition(String worker, long nonce) {}
+
+  /** The rows, with numbers that count up in an added last column. */
+  record Counted(Plan input, long first) implements Exchange {
+    @Override
+    public List<Type> types() {
+      return PlanBuilder.concat(input.types(), List.of(Type.BIGINT));
+    }
+
+    @Override
+    public List<Plan> inputs() {
+      return List.of(input);
+    }
+
+    @Override
+    public Plan mapInputs(UnaryOperator<Plan> rewrite) {
+      return new Counted(rewrite.apply(input), first);
+    }
+  }
+
+  /**
+   * The rows, with their ranks in an added last column.
+   *
+   * @param windows for one run of the rows after another
+   */
+  record Ranked(Pull rows, List<RankWindow> windows) implements Exchange {
+    @Override
+    public List<Type> types() {
+      return PlanBuilder.concat(rows.types(), List.of(Type.BIGINT));
+    }
+  }
+
+  /**
+   * The ranks of so many rows, as pairs of a position, from {@code first} on, and a rank, in any
+   * order.
+   */
+  record RankWindow(Pull pairs, long first, int rows) {}
 
   /** A read, and where its shuffle file was made. */
   record Fetch(String worker, KeyRanges ranges, Read read) {}

@@ -1,6 +1,7 @@
 package org.geoquilt.plan;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -44,6 +45,12 @@ public sealed interface Partitioning {
       return keys.stream().map(key -> rowTypes.get(key.column())).toList();
     }
   }
+
+  /**
+   * All rows are in one partition, and their keys are sampled for a range partitioning. The file
+   * also has the keys by themselves, in the same order, for a {@link Rank}.
+   */
+  record KeysApart(Range range, Optional<String> shunned) implements Partitioning {}
 
   /** All rows are in one partition. */
   record Single() implements Partitioning {}

@@ -21,6 +21,9 @@ public final class ReferencedTables {
       tables.add(fragments.table());
     } else if (plan instanceof Exchange.Pull pull) {
       pull.fetches().forEach(fetch -> collect(fetch.read(), tables));
+    } else if (plan instanceof Exchange.Ranked ranked) {
+      collect(ranked.rows(), tables);
+      ranked.windows().forEach(window -> collect(window.pairs(), tables));
     } else if (plan instanceof Exchange.Read read) {
       collect(read.lineage(), tables);
     } else if (plan instanceof SharedPlan shared) {

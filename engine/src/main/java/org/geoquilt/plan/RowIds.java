@@ -2,11 +2,12 @@ package org.geoquilt.plan;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 
 /** How the tasks of a {@link TableWrite} find ids for new rows without asking anybody. */
 public sealed interface RowIds {
-  /** The greatest length of the range of one worker, or of one task. */
+  /** The greatest length of the range of one worker. */
   long MAX_RANGE = 1L << 30;
 
   /** The least such length. */
@@ -26,13 +27,23 @@ public sealed interface RowIds {
   record Allotted(List<String> workers, long first, long range) implements RowIds {}
 
   /**
-   * For rows that are sorted by ranges: the task for each range counts up from where the ids of the
-   * one before it end. There is room for so many tasks.
+   * For rows that have a {@link Rank}, which must be below the length: their ids follow it without
+   * a gap.
    */
-  record Consecutive(long first, int tasks, long range) implements RowIds {
-    /** The ids of one task, by its position. */
-    public Consecutive of(int task) {
-      return new Consecutive(first + Objects.checkIndex(task, tasks) * range, 1, range);
+  record ByRank(long first, long length) implements RowIds {
+    public long[] of(long[] ranks) {
+      long[] ids = new long[ranks.length];
+      for (int row = 0; row < ids.length; row++) {
+        if (ranks[row] >= length) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "one statement can add " + length + " rows",
+              "Write them in several statements.",
+              null);
+        }
+        ids[row] = first + ranks[row];
+      }
+      return ids;
     }
   }
 

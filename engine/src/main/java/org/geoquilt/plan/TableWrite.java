@@ -13,7 +13,8 @@ import org.geoquilt.data.type.Type;
  * the gateway it passes the rows on, with NULL there.
  *
  * <p>The input has the table's columns if rows are added. Then come the old row's id, if it is
- * removed or the new id follows from it, and its tiled geometry, if it is removed and has one.
+ * removed or the new id follows from it, and its tiled geometry, if it is removed and has one. A
+ * rank that gives the new id is last.
  *
  * @param id from the catalog; the spools go when the workers are told to discard it
  * @param shunned a worker that has lost a spool of this statement, and leaves its tasks to others
@@ -25,30 +26,13 @@ public record TableWrite(
    * How rows are added.
    *
    * @param numbered the increment of each column that a sequence is to fill, by its position. A
-   *     spool counts from 0 in these
+   *     spool counts from 0 in these, unless its rows have ranks
    */
   public record Additions(
       RowConstraints constraints,
       Map<Integer, Long> numbered,
       RowIds ids,
       StoredColumnIds columnIds) {}
-
-  /** Whether its tasks must be told their positions, by {@link #at}. */
-  public boolean isPositional() {
-    return additions.filter(each -> each.ids instanceof RowIds.Consecutive).isPresent();
-  }
-
-  /** This write of other rows, which are the task's at a position. */
-  public TableWrite at(int position, Plan rows) {
-    Additions all = additions.orElseThrow();
-    Additions own =
-        new Additions(
-            all.constraints,
-            all.numbered,
-            ((RowIds.Consecutive) all.ids).of(position),
-            all.columnIds);
-    return new TableWrite(rows, id, Optional.of(own), removes, shunned);
-  }
 
   @Override
   public List<Type> types() {

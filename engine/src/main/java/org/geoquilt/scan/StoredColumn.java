@@ -379,10 +379,13 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
 
   private Vector loadRowIds() {
     long[] ids = new long[rows.length];
-    boolean[] nulls = new boolean[rows.length];
+    boolean[] nulls = leastRow() < 0 ? new boolean[rows.length] : null;
     for (int i = 0; i < rows.length; i++) {
-      nulls[i] = rows[i] < 0;
-      ids[i] = nulls[i] ? 0 : segment.rowId(rows[i]);
+      if (rows[i] < 0) {
+        nulls[i] = true;
+      } else {
+        ids[i] = segment.rowId(rows[i]);
+      }
     }
     return new LongVector(ids, nulls);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.data.format.copy.ColumnPrinter;
+import org.geoquilt.data.format.copy.CopyData;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.format.copy.OutputBuffer;
 import org.geoquilt.data.type.Column;
@@ -206,25 +208,28 @@ final class MessageWriter {
     }
   }
 
-  /**
-   * One message a row: the protocol promises that, and drivers rely on it. They also expect the
-   * binary format's signature in the first row's message.
-   */
-  void copyRows(Batch batch, CopyWriter writer, long rowsBefore) throws IOException {
-    ColumnPrinter[] printers = writer.printers(batch);
-    for (int row = 0; row < batch.size(); row++) {
-      begin('d');
-      if (writer.isBinary() && rowsBefore + row == 0) {
-        writer.writeSignature(buffer);
-      }
-      writer.writeRow(printers, row, buffer);
+  /** Drivers expect the binary format's signature in the first row's message. */
+  void copyData(CopyData data, CopyWriter writer, long rowsBefore) throws IOException {
+    int from = 0;
+    if (writer.hasSignature() && rowsBefore == 0) {
+      from = 1 + ByteBuffer.wrap(data.bytes()).getInt(1);
+      begin(CopyData.MESSAGE_TYPE);
+      writer.writeSignature(buffer);
+      buffer.put(data.bytes(), 1 + Integer.BYTES, from);
       end();
+    }
+    if (data.length() - from < FLUSH_BYTES) {
+      buffer.truncate(complete);
+      buffer.put(data.bytes(), from, data.length());
+      complete = buffer.size();
       flushIfFull();
+    } else {
+      flushBefore(data.bytes(), from, data.length());
     }
   }
 
   void endCopyOut(CopyWriter writer, long rows) {
-    if (writer.isBinary()) {
+    if (writer.hasSignature()) {
       begin('d');
       if (rows == 0) {
         writer.writeSignature(buffer);
@@ -252,26 +257,34 @@ final class MessageWriter {
   }
 
   void flush() throws IOException {
+    flushBefore(new byte[0], 0, 0);
+  }
+
+  /** Sends the buffer, and then some whole messages that need not be copied into it. */
+  private void flushBefore(byte[] messages, int from, int to) throws IOException {
     buffer.truncate(complete);
     complete = 0;
     flushes++;
     if (patience.isZero()) {
-      drain();
+      drain(messages, from, to);
       return;
     }
     Future<?> timeout =
         ForkJoinPool.commonPool().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
     try {
-      drain();
+      drain(messages, from, to);
     } finally {
       timeout.cancel(false);
     }
   }
 
-  private void drain() throws IOException {
+  private void drain(byte[] messages, int from, int to) throws IOException {
     writing.lock();
     try {
       buffer.drainTo(socket);
+      if (from < to) {
+        socket.write(messages, from, to - from);
+      }
     } finally {
       writing.unlock();
     }
@@ -365,12 +378,11 @@ final class MessageWriter {
 
   private void begin(char type) {
     buffer.truncate(complete);
-    buffer.putByte(type);
-    buffer.putInt(0);
+    buffer.beginMessage(type);
   }
 
   private void end() {
-    buffer.setInt(complete + 1, buffer.size() - complete - 1);
+    buffer.endMessage(complete);
     complete = buffer.size();
   }
 }

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.data.format.copy.CopyData;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -227,8 +228,11 @@ final class Portal implements AutoCloseable {
     try (BatchSource source = copy.source()) {
       writer.beginCopyOut(copy.writer());
       for (Batch batch = source.next(); batch != null; batch = source.next()) {
-        writer.copyRows(batch, copy.writer(), count);
-        count += batch.size();
+        for (int row = 0; row < batch.size(); row++) {
+          CopyData data = CopyData.of(batch, row);
+          writer.copyData(data, copy.writer(), count);
+          count += data.rows();
+        }
         session.checkpoint();
       }
     }

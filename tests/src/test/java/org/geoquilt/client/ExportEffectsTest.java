@@ -3,9 +3,11 @@ package org.geoquilt.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
@@ -68,15 +70,16 @@ class ExportEffectsTest {
         new RowCounter() {
           @Override
           public void begin(String task, long rows) {
-            assertThat(third.resolve("in the way").toFile().mkdirs()).isTrue();
+            File obstacle = third.resolve("in the way").toFile();
+            assertThat(obstacle.exists() || obstacle.mkdirs()).isTrue();
           }
 
           @Override
           public void row() {}
         };
-    try (SnapshotReaders readers = new SnapshotReaders(_ -> CLUSTER.connect(), 3)) {
+    try (Connection reader = CLUSTER.connect()) {
       Export export = new Export("SELECT 1", ExportFormat.CSV);
-      assertThatThrownBy(() -> export.toFiles(readers, name, obstructing))
+      assertThatThrownBy(() -> export.toFiles(reader, name, 3, obstructing))
           .isInstanceOf(IOException.class);
     }
     assertThat(first).hasContent("before");

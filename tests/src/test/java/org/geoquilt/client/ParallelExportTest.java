@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 @Tag("slow")
 class ParallelExportTest {
@@ -63,11 +67,39 @@ class ParallelExportTest {
         FILES);
   }
 
-  /** The lines of each file, without its header. */
-  private List<List<String>> export(SnapshotReaders readers, String query) throws Exception {
-    Path name = directory.resolve("rows.csv");
+  /** The rows of each shard of a plain query. */
+  private static List<List<String>> export(SnapshotReaders readers, String query) throws Exception {
+    List<List<String>> shards = new ArrayList<>(Collections.nCopies(FILES, null));
     try (readers) {
-      new Export(query, ExportFormat.CSV).toFiles(readers, name, Workspace.SILENT);
+      readers.inShards(
+          query, FILES, (number, reader) -> shards.set(number, new SqlClient(reader).run(query)));
+    }
+    return shards;
+  }
+
+  /** The lines of each shard of a COPY. */
+  private static List<List<String>> copiedShards(String query) throws Exception {
+    List<List<String>> shards = new ArrayList<>(Collections.nCopies(FILES, null));
+    try (SnapshotReaders readers = readers()) {
+      readers.inShards(query, FILES, (number, reader) -> shards.set(number, copied(reader, query)));
+    }
+    return shards;
+  }
+
+  private static List<String> copied(Connection reader, String query)
+      throws IOException, SQLException {
+    StringWriter text = new StringWriter();
+    reader.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT", text);
+    return text.toString().lines().toList();
+  }
+
+  /** The lines of each file, without its header. */
+  private List<List<String>> files(String query) throws Exception {
+    Path name = directory.resolve("rows.csv");
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.run("SET geoquilt.gather_rows = 16");
+      new Export(query, ExportFormat.CSV)
+          .toFiles(reader.connection(), name, FILES, Workspace.SILENT);
     }
     List<List<String>> files = new ArrayList<>();
     for (int number = 1; number <= FILES; number++) {
@@ -102,12 +134,49 @@ class ParallelExportTest {
           false; SELECT 1
           """)
   void theFilesHaveEachRowOnce(boolean spread, String query) throws Exception {
-    List<List<String>> files = export(readers(), query);
-    assertThat(files.stream().flatMap(List::stream).sorted())
-        .isEqualTo(new Workspace(cluster, directory).csv(query).stream().sorted().toList());
+    List<List<String>> shards = export(readers(), query);
+    assertThat(shards.stream().flatMap(List::stream).sorted())
+        .isEqualTo(client.run(query).stream().sorted().toList());
     if (spread) {
-      assertThat(files).noneMatch(List::isEmpty);
+      assertThat(shards).noneMatch(List::isEmpty);
     }
+    List<String> whole = new Workspace(cluster, directory).csv(query);
+    List<List<String>> files = files(query);
+    assertThat(files.stream().mapToInt(List::size).max().orElseThrow())
+        .isEqualTo(Math.ceilDiv(whole.size(), FILES));
+    List<String> inFiles = files.stream().flatMap(List::stream).toList();
+    List<String> inShards = copiedShards(query).stream().flatMap(List::stream).toList();
+    List<String> inOneCopy = copied(client.connection(), query);
+    assertThat(inFiles.stream().sorted()).isEqualTo(whole.stream().sorted().toList());
+    assertThat(inShards.stream().sorted()).isEqualTo(inOneCopy.stream().sorted().toList());
+    if (query.contains("spots") || query.contains("zones")) {
+      assertThat(inFiles).isEqualTo(whole);
+      assertThat(inShards).isEqualTo(inOneCopy);
+    }
+  }
+
+  /**
+   * Two tables differ only in their places, and must have the same ids in the same files and order.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM $",
+        "SELECT id FROM $ JOIN plain ON n = id % 500 + 1 WHERE id % 3 > 0"
+      })
+  void testNeitherFileNorPositionTellsAPlace(String query) throws Exception {
+    client.run(
+        "CREATE TABLE IF NOT EXISTS moved AS SELECT id, kind, ST_Point(100 - ST_Y(geom), ST_X(geom) / 2) AS geom FROM spots");
+    for (ThrowingFunction read :
+        List.<ThrowingFunction>of(this::files, ParallelExportTest::copiedShards)) {
+      List<List<String>> parts = read.apply(query.replace("$", "spots"));
+      assertThat(parts).noneMatch(List::isEmpty).isEqualTo(read.apply(query.replace("$", "moved")));
+      assertThat(parts.stream().flatMap(List::stream).map(Integer::valueOf)).isSorted();
+    }
+  }
+
+  private interface ThrowingFunction {
+    List<List<String>> apply(String query) throws Exception;
   }
 
   @Test
@@ -166,7 +235,7 @@ class ParallelExportTest {
 
   @Test
   void aFailureInOneShardLeavesNoFile() {
-    assertThatThrownBy(() -> export(readers(), "SELECT 1 / (id - 77) FROM spots"))
+    assertThatThrownBy(() -> files("SELECT 1 / (id - 77) FROM spots"))
         .hasMessageContaining("division by zero");
     assertThat(directory).isEmptyDirectory();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.apache.parquet.ParquetReadOptions;
@@ -69,8 +70,8 @@ class ParquetSystemsTest extends FileCases {
   private List<Path> exportInTwo(String query)
       throws IOException, SQLException, InterruptedException {
     Path name = workspace.directory().resolve("a.parquet");
-    try (SnapshotReaders readers = new SnapshotReaders(_ -> workspace.cluster().connect(), 2)) {
-      new Export(query, ExportFormat.GEOPARQUET).toFiles(readers, name, Workspace.SILENT);
+    try (Connection reader = workspace.cluster().connect()) {
+      new Export(query, ExportFormat.GEOPARQUET).toFiles(reader, name, 2, Workspace.SILENT);
     }
     return List.of(Export.numbered(name, 1, 2), Export.numbered(name, 2, 2));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +57,8 @@ class RoundTripsTest extends FileCases {
     table("n numeric");
     analyst.run("INSERT INTO t VALUES (1.5), (0.125), (9007199254740993)");
     Path name = workspace.directory().resolve("a.parquet");
-    try (SnapshotReaders readers = new SnapshotReaders(_ -> workspace.cluster().connect(), 2)) {
-      new Export("TABLE t", ExportFormat.GEOPARQUET).toFiles(readers, name, Workspace.SILENT);
+    try (Connection reader = workspace.cluster().connect()) {
+      new Export("TABLE t", ExportFormat.GEOPARQUET).toFiles(reader, name, 2, Workspace.SILENT);
     }
     assertThat(
             loaded(null, NO_HINTS, "n", Export.numbered(name, 1, 2), Export.numbered(name, 2, 2)))

@@ -194,7 +194,6 @@ class HiddenOrderTest extends RightsFixture {
   }
 
   @Test
-  @KnownBug(name = "shards-follow-hidden-places", failsWith = "as they were loaded")
   void testShardsAreSentAsTheyWereLoaded() throws Exception {
     administrator.run(
         """

@@ -1,8 +1,11 @@
 package org.geoquilt.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.StringWriter;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyOut;
 
 /** Statements whose rows the workers write. The gateway's disk refuses whatever comes its way. */
 class ParallelWritesTest {
@@ -77,6 +81,72 @@ class ParallelWritesTest {
     client.run("DELETE FROM t WHERE note < '8'");
     assertThat(digest("TABLE t"))
         .isEqualTo(digest("SELECT * FROM (" + query + ") q WHERE note >= '8'"));
+  }
+
+  /** COPY sorts the whole rows, and a write only their keys. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, zone, p.geom FROM track p JOIN zones z ON ST_DWithin(z.geom, p.geom, 1) WHERE id < 9000",
+        "SELECT id, zone, z.geom FROM zones z LEFT JOIN track p ON ST_Intersects(z.geom, p.geom) AND id < 9000 AND zone % 70 > 0",
+        "SELECT id, id % 7, geom FROM track WHERE id < 9000 ORDER BY nullif(left(note, 1), 'a') DESC"
+      })
+  void testRowsAreNumberedInTheOrderOfTheirCopy(String query) throws Exception {
+    client.run("CREATE TABLE t (n serial, id int, zone int, geom geometry)");
+    client.run("INSERT INTO t (id, zone, geom) " + query);
+    cluster.disk(GATEWAY).heal();
+    assertThat(copied("SELECT id, zone, geom FROM t"))
+        .hasSizeGreaterThan(7000)
+        .isEqualTo(copied(query));
+    assertThat(
+            client.run(
+                "SELECT bool_and(n = place) FROM (SELECT n, row_number() OVER () AS place FROM t) r"))
+        .containsExactly("t");
+  }
+
+  private static List<String> copied(String query) throws Exception {
+    StringWriter text = new StringWriter();
+    client.copying().copyOut("COPY (" + query + ") TO STDOUT", text);
+    return text.toString().lines().toList();
+  }
+
+  @Test
+  void testOnlyTheKeysOfSavedRowsAreExchanged() throws SQLException {
+    String save = "CREATE TABLE t AS SELECT repeat(note, 30), geom FROM track WHERE id <= 5000";
+    client.run(save);
+    String exchanged =
+        client
+            .run("SELECT exchanged_bytes FROM system.queries WHERE sql = '" + save + "'")
+            .getFirst();
+    assertThat(Long.parseLong(exchanged)).isPositive().isLessThan(5000 * 30 * 32 / 4);
+  }
+
+  /** The ranges that have not been sent yet need the dead worker's shuffle files. */
+  @Test
+  @Tag("slow")
+  void testCopyIsTheSameIfAWorkerDiesInItsMiddle() throws Exception {
+    cluster.disk(GATEWAY).heal();
+    client.run("SET geoquilt.gather_rows = 400");
+    String query = "SELECT id, repeat(note, 20), geom FROM track";
+    List<String> lines = new ArrayList<>();
+    CopyOut copy = client.copying().copyOut("COPY (" + query + ") TO STDOUT");
+    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+      lines.add(new String(line, 0, line.length - 1, UTF_8));
+      if (lines.size() == 1000) {
+        cluster.kill("worker-3");
+      }
+    }
+    cluster.start("worker-3");
+    TestCluster.await(() -> client.sees("SELECT min(healthy_replicas) FROM system.tiles", "3"));
+    assertThat(lines.equals(copied(query))).as("the same %s lines", lines.size()).isTrue();
+    assertThat(lines).hasSize(ROWS);
+  }
+
+  @Test
+  void testWorkersPrintInstantsInTheZoneOfTheSession() throws Exception {
+    client.run("BEGIN; SET LOCAL TimeZone = 'Asia/Kolkata'");
+    assertThat(copied("SELECT to_timestamp(id) FROM track WHERE id <= 2000").getFirst())
+        .isEqualTo("1970-01-01 05:30:01+05:30");
   }
 
   @Test

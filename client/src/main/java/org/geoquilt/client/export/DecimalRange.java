@@ -1,6 +1,8 @@
 package org.geoquilt.client.export;
 
 import java.math.BigDecimal;
+import org.geoquilt.data.format.columns.BlockColumn;
+import org.geoquilt.data.type.Type;
 
 /** How many digits the values of a {@code numeric} column have, before and after the point. */
 record DecimalRange(int whole, int scale) {
@@ -12,6 +14,17 @@ record DecimalRange(int whole, int scale) {
   static DecimalRange of(BigDecimal value) {
     return new DecimalRange(
         Math.max(0, value.precision() - value.scale()), Math.max(0, value.scale()));
+  }
+
+  /** Returns the range of a numeric column's values. */
+  static DecimalRange of(BlockColumn column) {
+    DecimalRange range = NONE;
+    for (int row = 0; row < column.size(); row++) {
+      if (BlockValues.get(Type.NUMERIC, column, row) instanceof BigDecimal value) {
+        range = range.union(of(value));
+      }
+    }
+    return range;
   }
 
   DecimalRange union(DecimalRange other) {

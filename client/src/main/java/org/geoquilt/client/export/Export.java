@@ -5,30 +5,37 @@ import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.ClusterSystems;
 import org.geoquilt.client.NullRowMark;
 import org.geoquilt.client.ParallelClients;
 import org.geoquilt.client.RowCounter;
-import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.crs.AddedDefinitions;
+import org.geoquilt.data.format.columns.ColumnBlock;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.export.ExportedShapes;
 
-/** One query, and the form of its result. It runs in a transaction that cannot write. */
+/**
+ * One query, and the form of its result. It runs in a transaction that cannot write. Rows are
+ * written as they come, unless they wait in a spool: to be counted for several files, or because
+ * Parquet needs the scale of a {@code numeric} that declares none.
+ */
 public record Export(String sql, ExportFormat format) {
-  private static final int FETCHED_ROWS = 4096;
+  /** What was written, and whether each output needs a {@link NullRowMark}. */
+  private record Written(long rows, List<Boolean> needMarks) {}
 
   public Export {
     sql = SingleQuery.of(sql);
@@ -37,54 +44,47 @@ public record Export(String sql, ExportFormat format) {
   /** Writes a file, which is untouched if anything fails, and says how many rows it has. */
   public long toFile(Connection connection, Path file, RowCounter progress)
       throws IOException, SQLException {
-    try (AtomicFile unpublished = new AtomicFile(file);
-        OutputStream out = open(unpublished);
-        ExportPart part = wholeOutput(out, file.toAbsolutePath().getParent())) {
-      long rows = write(connection, part, progress);
-      markNullRows(part, unpublished);
-      unpublished.publish();
-      return rows;
-    }
+    return toFiles(connection, List.of(file), progress);
   }
 
   /**
-   * Writes a file for each reader, named as by {@link #numbered}, and says how many rows they have
-   * together. None is touched until all are complete.
+   * Writes so many files, named as by {@link #numbered}, and says how many rows they have together.
+   * Each has an equal share, and in the order of their names they have the rows of {@link #toFile}.
+   * None is touched until all are complete.
    */
-  public long toFiles(SnapshotReaders readers, Path name, RowCounter progress)
-      throws IOException, SQLException, InterruptedException {
+  public long toFiles(Connection connection, Path name, int count, RowCounter progress)
+      throws IOException, SQLException {
+    return toFiles(
+        connection,
+        IntStream.rangeClosed(1, count).mapToObj(number -> numbered(name, number, count)).toList(),
+        progress);
+  }
+
+  private long toFiles(Connection connection, List<Path> names, RowCounter progress)
+      throws IOException, SQLException {
     List<AtomicFile> files = new ArrayList<>();
-    try (Closer closer = Closer.create()) {
-      while (files.size() < readers.count()) {
-        files.add(new AtomicFile(numbered(name, files.size() + 1, readers.count())));
-        closer.register(files.getLast()::close);
+    try (Closer unpublished = Closer.create()) {
+      for (Path name : names) {
+        files.add(new AtomicFile(name));
+        unpublished.register(files.getLast()::close);
       }
-      progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
-      LongAdder rows = new LongAdder();
-      try (Closer outputs = Closer.create()) {
-        ConcurrentMap<Integer, DecimalRange> ranges = new ConcurrentHashMap<>();
-        ExportedShapes shapes = new ExportedShapes();
-        List<ExportPart> parts = new ArrayList<>();
+      Written written;
+      try (Closer streams = Closer.create()) {
+        List<OutputStream> outputs = new ArrayList<>();
         for (AtomicFile file : files) {
-          OutputStream out = outputs.register(open(file));
-          Path directory = name.toAbsolutePath().getParent();
-          parts.add(outputs.register(new ExportPart(format, out, directory, ranges, shapes)));
+          outputs.add(
+              streams.register(new BufferedOutputStream(Files.newOutputStream(file.path()))));
         }
-        AddedDefinitions systems = systemsFor(readers.first());
-        readers.inShards(
-            sql,
-            files.size(),
-            (number, reader) -> rows.add(fetch(reader, systems, parts.get(number), progress)));
-        ParallelClients.run(parts.size(), number -> parts.get(number).writeSpooled());
-        ParallelClients.run(
-            parts.size(),
-            number -> {
-              parts.get(number).finish();
-              markNullRows(parts.get(number), files.get(number));
-            });
+        written =
+            write(connection, outputs, names.getFirst().toAbsolutePath().getParent(), progress);
+      }
+      for (int number = 0; number < files.size(); number++) {
+        if (written.needMarks.get(number)) {
+          NullRowMark.addTo(files.get(number).path());
+        }
       }
       AtomicFile.publishAll(files);
-      return rows.sum();
+      return written.rows;
     }
   }
 
@@ -100,67 +100,158 @@ public record Export(String sql, ExportFormat format) {
                 extension.isEmpty() ? "" : "." + extension));
   }
 
-  private static OutputStream open(AtomicFile file) throws IOException {
-    return new BufferedOutputStream(Files.newOutputStream(file.path()));
-  }
-
   /** Says how many rows it wrote. */
   public long to(Connection connection, OutputStream out, RowCounter progress)
       throws IOException, SQLException {
     MarkingStream marking = new MarkingStream(out);
-    try (ExportPart part =
-        wholeOutput(
-            format == ExportFormat.CSV ? marking : out,
-            Path.of(System.getProperty("java.io.tmpdir")))) {
-      long rows = write(connection, part, progress);
-      marking.finish(part.needsNullRowMark());
-      return rows;
-    }
+    Written written =
+        write(
+            connection,
+            List.of(format == ExportFormat.CSV ? marking : out),
+            Path.of(System.getProperty("java.io.tmpdir")),
+            progress);
+    marking.finish(written.needMarks.getFirst());
+    return written.rows;
   }
 
-  private ExportPart wholeOutput(OutputStream out, Path spoolDirectory) {
-    return new ExportPart(
-        format, out, spoolDirectory, new ConcurrentHashMap<>(), new ExportedShapes());
-  }
-
-  private static void markNullRows(ExportPart finished, AtomicFile file) throws IOException {
-    if (finished.needsNullRowMark()) {
-      NullRowMark.addTo(file.path());
-    }
-  }
-
-  private long write(Connection connection, ExportPart part, RowCounter progress)
+  private Written write(
+      Connection connection, List<OutputStream> outputs, Path spoolDirectory, RowCounter progress)
       throws IOException, SQLException {
+    begin(connection, outputs.size() > 1);
+    progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
+    AddedDefinitions systems =
+        format == ExportFormat.GEOJSON || format == ExportFormat.GEOPARQUET
+            ? ClusterSystems.read(connection)
+            : AddedDefinitions.NONE;
+    try (ResultBlocks result = new ResultBlocks(connection)) {
+      result.start(sql, format == ExportFormat.TABLE && outputs.size() == 1);
+      Map<Integer, DecimalRange> ranges = new HashMap<>(result.declaredRanges());
+      List<Integer> measured = undeclaredNumerics(result);
+      try (ResultSpool spool =
+          outputs.size() == 1 && measured.isEmpty() ? null : new ResultSpool(spoolDirectory)) {
+        if (!measured.isEmpty()) {
+          measure(spool, result, measured, ranges, progress);
+        }
+        ExportedShapes shapes = new ExportedShapes();
+        List<BlockWriter> writers = new ArrayList<>();
+        for (OutputStream out : outputs) {
+          writers.add(format.open(result.columns(), ranges, systems, shapes, out));
+        }
+        long rows;
+        if (spool == null) {
+          rows = stream(result, writers.getFirst(), progress);
+        } else {
+          long written = measured.isEmpty() ? fill(spool, result, writers, progress) : 0;
+          rows = deal(spool, written, result, writers, progress);
+        }
+        for (int number = 0; number < writers.size(); number++) {
+          writers.get(number).finish();
+          outputs.get(number).flush();
+        }
+        return new Written(rows, writers.stream().map(BlockWriter::needsNullRowMark).toList());
+      }
+    }
+  }
+
+  private static void begin(Connection connection, boolean isDivided) throws SQLException {
     // The driver fetches rows a few at a time only inside a transaction.
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
-    if (format != ExportFormat.TABLE) {
+    if (isDivided) {
       try (Statement statement = connection.createStatement()) {
-        statement.execute("SET LOCAL geoquilt.keep_row_order = on");
+        // A role's default may be a shard.
+        statement.execute("SET LOCAL geoquilt.result_shard = ''");
       }
     }
-    progress.begin("Querying", RowCounter.UNKNOWN_TOTAL);
-    long rows = fetch(connection, systemsFor(connection), part, progress);
-    part.writeSpooled();
-    part.finish();
+  }
+
+  private List<Integer> undeclaredNumerics(ResultBlocks result) {
+    return IntStream.range(0, format == ExportFormat.GEOPARQUET ? result.columns().size() : 0)
+        .filter(
+            at ->
+                result.columns().get(at).type() == Type.NUMERIC
+                    && !result.declaredRanges().containsKey(at))
+        .boxed()
+        .toList();
+  }
+
+  private static long stream(ResultBlocks result, BlockWriter writer, RowCounter progress)
+      throws IOException, SQLException {
+    long rows = 0;
+    for (byte[] frame = result.next(); frame != null; frame = result.next()) {
+      ColumnBlock block = result.parse(frame);
+      writer.write(block);
+      progress.add(block.rows());
+      rows += block.rows();
+    }
+    writer.endRows();
     return rows;
   }
 
-  private long fetch(
-      Connection connection, AddedDefinitions systems, ExportPart part, RowCounter progress)
+  /** It adds the ranges of the measured columns to the others. */
+  private static void measure(
+      ResultSpool spool,
+      ResultBlocks result,
+      List<Integer> measured,
+      Map<Integer, DecimalRange> ranges,
+      RowCounter progress)
       throws IOException, SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.setEscapeProcessing(false);
-      statement.setFetchSize(FETCHED_ROWS);
-      try (ResultSet result = ExactResults.run(statement, sql, format)) {
-        return part.fetch(result, systems, progress);
-      }
+    measured.forEach(at -> ranges.put(at, DecimalRange.NONE));
+    for (byte[] frame = result.next(); frame != null; frame = result.next()) {
+      spool.add(frame);
+      ColumnBlock block = result.parse(frame);
+      measured.forEach(
+          at -> ranges.merge(at, DecimalRange.of(block.columns().get(at)), DecimalRange::union));
+      progress.add(ColumnBlock.rowsOf(frame));
     }
   }
 
-  private AddedDefinitions systemsFor(Connection connection) throws SQLException {
-    return format == ExportFormat.GEOJSON || format == ExportFormat.GEOPARQUET
-        ? ClusterSystems.read(connection)
-        : AddedDefinitions.NONE;
+  /**
+   * The first writer takes meanwhile the rows that are surely its own, and their number is
+   * returned. That has the JIT compile the writers before several threads contend for its counters.
+   */
+  private static long fill(
+      ResultSpool spool, ResultBlocks result, List<BlockWriter> writers, RowCounter progress)
+      throws IOException, SQLException {
+    long written = 0;
+    for (byte[] frame = result.next(); frame != null; frame = result.next()) {
+      spool.add(frame);
+      progress.add(ColumnBlock.rowsOf(frame));
+      long sure = spool.startOfBlockAt(spool.rows() / writers.size());
+      spool.replay(written, sure, result::parse, writers.getFirst(), RowCounter.SILENT);
+      written = sure;
+    }
+    return written;
+  }
+
+  /** Each writer gets one run of the rows, and each core one writer at a time. */
+  private static long deal(
+      ResultSpool spool,
+      long written,
+      ResultBlocks result,
+      List<BlockWriter> writers,
+      RowCounter progress)
+      throws IOException, SQLException {
+    progress.begin("Writing", spool.rows() - written);
+    AtomicInteger next = new AtomicInteger();
+    int count = writers.size();
+    try {
+      ParallelClients.run(
+          Math.min(count, Runtime.getRuntime().availableProcessors()),
+          _ -> {
+            for (int number = next.getAndIncrement();
+                number < count;
+                number = next.getAndIncrement()) {
+              long from = number == 0 ? written : Math.ceilDiv(spool.rows() * number, count);
+              long to = Math.ceilDiv(spool.rows() * (number + 1), count);
+              spool.replay(from, to, result::parse, writers.get(number), progress);
+              writers.get(number).endRows();
+            }
+          });
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the export was interrupted");
+    }
+    return spool.rows();
   }
 }

@@ -16,7 +16,6 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.export.CsvOutput;
 import org.geoquilt.export.ExportedShapes;
 import org.geoquilt.export.GeoJsonOutput;
-import org.geoquilt.export.RowWriter;
 
 /** The forms in which a result can be written. */
 public enum ExportFormat {
@@ -43,7 +42,7 @@ public enum ExportFormat {
   }
 
   /** The ranges are those of the numeric columns, by position. Only Parquet needs them. */
-  RowWriter open(
+  BlockWriter open(
       List<Column> columns,
       Map<Integer, DecimalRange> ranges,
       AddedDefinitions added,
@@ -60,10 +59,10 @@ public enum ExportFormat {
       }
     }
     return switch (this) {
-      case TABLE -> new TableOutput(columns, out);
-      case CSV -> new CsvOutput(columns, out);
-      case GEOJSON -> new GeoJsonOutput(columns, added, shapes, out);
-      case GEOPARQUET -> new ParquetOutput(new ParquetRows(columns, ranges, added, shapes), out);
+      case TABLE -> new RowByRow(columns, new TableOutput(columns, out));
+      case CSV -> new RowByRow(columns, new CsvOutput(columns, out));
+      case GEOJSON -> new RowByRow(columns, new GeoJsonOutput(columns, added, shapes, out));
+      case GEOPARQUET -> new ParquetOutput(columns, ranges, added, shapes, out);
     };
   }
 }

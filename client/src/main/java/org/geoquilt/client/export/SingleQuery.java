@@ -15,6 +15,8 @@ final class SingleQuery {
   private static final Pattern START =
       Pattern.compile("(?i)\\(|(select|with|values|table|explain|show)\\b");
 
+  private static final Pattern NOT_COPIED = Pattern.compile("(?i)(explain|show)\\b");
+
   private SingleQuery() {}
 
   /** The query, without a semicolon and the comments after that. */
@@ -37,6 +39,11 @@ final class SingleQuery {
       throw new IllegalArgumentException("the command is read-only, and this is no query");
     }
     return statements.getFirst();
+  }
+
+  /** Whether COPY takes the query, which {@link #of} has returned. */
+  static boolean canBeCopied(String query) {
+    return !NOT_COPIED.matcher(withoutLeadingComments(query)).lookingAt();
   }
 
   private static String withoutLeadingComments(String statement) {

@@ -1,6 +1,9 @@
 package org.geoquilt.data.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -13,8 +16,17 @@ import java.util.BitSet;
  * booleans := length, bit set
  * </pre>
  */
+@SuppressWarnings("ByteBufferBackingArray") // A sink and a source wrap whole arrays.
 final class ArrayCodec {
+  private static final VarHandle CHAR = view(char[].class);
+  private static final VarHandle INT = view(int[].class);
+  private static final VarHandle LONG = view(long[].class);
+
   private ArrayCodec() {}
+
+  private static VarHandle view(Class<?> array) {
+    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
+  }
 
   static void writeLongs(long[] values, ByteSink sink) {
     long least = values.length == 0 ? 0 : values[0];
@@ -27,16 +39,14 @@ final class ArrayCodec {
     sink.writeUnsigned(values.length);
     sink.writeSigned(least);
     sink.writeUnsigned(width);
-    ByteBuffer target = sink.reserve((long) width * values.length);
+    // Each offset is written as a long, whose high bytes the next one overwrites.
+    ByteBuffer target = sink.reserve((long) width * values.length + Long.BYTES);
+    byte[] bytes = target.array();
+    int at = target.position();
     for (int i = 0; width > 0 && i < values.length; i++) {
-      long offset = values[i] - least;
-      switch (width) {
-        case 1 -> target.put((byte) offset);
-        case 2 -> target.putShort((short) offset);
-        case 4 -> target.putInt((int) offset);
-        default -> target.putLong(offset);
-      }
+      LONG.set(bytes, at + i * width, values[i] - least);
     }
+    target.position(at + width * values.length);
   }
 
   private static int widthOf(long unsignedSpan) {
@@ -48,31 +58,53 @@ final class ArrayCodec {
     int length = source.readIndex();
     long least = source.readSigned();
     int width = source.readIndex();
-    ByteBuffer bytes = source.require((long) width * length);
+    ByteBuffer buffer = source.require((long) width * length);
+    byte[] bytes = buffer.array();
+    int at = buffer.position();
     long[] values = new long[length];
-    for (int i = 0; i < length; i++) {
-      values[i] = least + readOffset(bytes, width);
+    switch (width) {
+      case 0 -> Arrays.fill(values, least);
+      case 1 -> {
+        for (int i = 0; i < length; i++) {
+          values[i] = least + Byte.toUnsignedLong(bytes[at + i]);
+        }
+      }
+      case 2 -> {
+        for (int i = 0; i < length; i++) {
+          values[i] = least + (char) CHAR.get(bytes, at + Character.BYTES * i);
+        }
+      }
+      case 4 -> {
+        for (int i = 0; i < length; i++) {
+          values[i] = least + Integer.toUnsignedLong((int) INT.get(bytes, at + Integer.BYTES * i));
+        }
+      }
+      case 8 -> {
+        for (int i = 0; i < length; i++) {
+          values[i] = least + (long) LONG.get(bytes, at + Long.BYTES * i);
+        }
+      }
+      default -> throw new IllegalArgumentException("integers of " + width + " bytes");
     }
+    buffer.position(at + width * length);
     return values;
   }
 
-  private static long readOffset(ByteBuffer bytes, int width) {
-    return switch (width) {
-      case 0 -> 0;
-      case 1 -> Byte.toUnsignedLong(bytes.get());
-      case 2 -> Short.toUnsignedLong(bytes.getShort());
-      case 4 -> Integer.toUnsignedLong(bytes.getInt());
-      case 8 -> bytes.getLong();
-      default -> throw new IllegalArgumentException("integers of " + width + " bytes");
-    };
-  }
-
   static void writeInts(int[] values, ByteSink sink) {
-    writeLongs(Arrays.stream(values).asLongStream().toArray(), sink);
+    long[] wide = new long[values.length];
+    for (int i = 0; i < wide.length; i++) {
+      wide[i] = values[i];
+    }
+    writeLongs(wide, sink);
   }
 
   static int[] readInts(ByteSource source) {
-    return Arrays.stream(readLongs(source)).mapToInt(Math::toIntExact).toArray();
+    long[] wide = readLongs(source);
+    int[] values = new int[wide.length];
+    for (int i = 0; i < wide.length; i++) {
+      values[i] = Math.toIntExact(wide[i]);
+    }
+    return values;
   }
 
   static void writeDoubles(double[] values, ByteSink sink) {

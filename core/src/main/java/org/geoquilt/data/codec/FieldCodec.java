@@ -1,5 +1,6 @@
 package org.geoquilt.data.codec;
 
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
@@ -39,6 +40,14 @@ record FieldCodec(BiConsumer<Object, ByteSink> writer, Function<ByteSource, Obje
               BitSet.class,
               (value, sink) -> sink.writeBytes(value.toByteArray()),
               source -> BitSet.valueOf(source.readBytes())),
+          leaf(
+              Character.class,
+              (value, sink) -> sink.writeUnsigned(value),
+              in -> (char) in.readUnsigned()),
+          leaf(
+              Charset.class,
+              (value, sink) -> sink.writeName(value.name()),
+              source -> Charset.forName(source.readName())),
           leaf(
               Duration.class,
               (value, sink) -> sink.writeSigned(value.toNanos()),

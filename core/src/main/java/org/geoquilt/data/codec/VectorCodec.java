@@ -6,7 +6,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import org.geoquilt.data.format.columns.BlockColumn;
+import org.geoquilt.data.format.columns.PackedObjects;
 import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LazyVector;
@@ -23,6 +26,7 @@ import org.geoquilt.data.vector.Vector;
  * <pre>
  * vector := LONGS integers nulls | DOUBLES doubles nulls | OBJECTS values | DICTIONARY values ids
  *         | REPEATS values ids | POINTS doubles doubles srid
+ *         | PACKED shapes? ids offsets bytes | DECIMALS scale vector
  * nulls  := false | true booleans
  * </pre>
  */
@@ -36,6 +40,8 @@ final class VectorCodec {
   private static final int REPEATS = 4;
 
   private static final int POINTS = 5;
+  private static final int PACKED = 6;
+  private static final int DECIMALS = 7;
 
   private static final int ROWS_SAMPLED = 64;
 
@@ -46,6 +52,12 @@ final class VectorCodec {
 
   static void write(Vector vector, ByteSink sink) {
     switch (vector) {
+      case PackedObjects packed -> writePacked(packed.compact(), sink);
+      case DecimalVector decimals -> {
+        sink.writeUnsigned(DECIMALS);
+        sink.writeUnsigned(decimals.scale());
+        write(decimals.unscaled(), sink);
+      }
       case LazyVector lazy -> writeLazy(lazy, sink);
       case DictionaryVector dictionary -> writeDictionary(dictionary, sink);
       case LongVector longs -> {
@@ -66,6 +78,22 @@ final class VectorCodec {
         ValueCodec.writeAll(objects.values(), sink);
       }
     }
+  }
+
+  private static void writePacked(PackedObjects packed, ByteSink sink) {
+    BlockColumn.Bytes entries = packed.values().entries();
+    int length = entries.offsets()[entries.size()];
+    sink.writeUnsigned(PACKED);
+    sink.writeBoolean(packed.areShapes());
+    ArrayCodec.writeInts(packed.values().ids(), sink);
+    ArrayCodec.writeInts(entries.offsets(), sink);
+    sink.writeUnsigned(length);
+    sink.reserve(length).put(entries.data(), 0, length);
+  }
+
+  private static Vector readDecimals(ByteSource source) {
+    int scale = source.readIndex();
+    return new DecimalVector((LongVector) read(source), scale);
   }
 
   private static void writeLazy(LazyVector lazy, ByteSink sink) {
@@ -164,6 +192,13 @@ final class VectorCodec {
                   ArrayCodec.readDoubles(source),
                   ArrayCodec.readDoubles(source),
                   (int) source.readSigned()));
+      case PACKED ->
+          new PackedObjects(
+              source.readBoolean(),
+              new BlockColumn.Dictionary(
+                  ArrayCodec.readInts(source),
+                  new BlockColumn.Bytes(ArrayCodec.readInts(source), source.readBytes(), null)));
+      case DECIMALS -> readDecimals(source);
       default -> throw new IllegalArgumentException("a vector with tag " + tag);
     };
   }

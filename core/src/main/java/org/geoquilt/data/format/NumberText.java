@@ -131,6 +131,13 @@ final class NumberText {
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
+    if (Math.abs(value) >= 1e-3 && Math.abs(value) < 1e6) {
+      // Here Java's digits need no correction, and it prints them without an exponent.
+      String plain = type == Type.REAL ? Float.toString((float) value) : Double.toString(value);
+      if (!plain.contains("E") && (plain.endsWith(".0") || !plain.endsWith("0"))) {
+        return plain.endsWith(".0") ? plain.substring(0, plain.length() - 2) : plain;
+      }
+    }
     BigDecimal digits = shortest(type, value);
     int exponent = digits.precision() - digits.scale() - 1;
     return exponent < -4 || exponent >= (type == Type.REAL ? REAL_DIGITS : DOUBLE_DIGITS)

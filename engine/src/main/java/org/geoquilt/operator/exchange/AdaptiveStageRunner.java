@@ -1,6 +1,5 @@
 package org.geoquilt.operator.exchange;
 
-import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,11 +22,12 @@ import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Rank;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Shuffle;
+import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.SpatialShuffle;
-import org.geoquilt.plan.TableWrite;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Values;
 import org.geoquilt.plan.Window;
@@ -96,6 +96,8 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       case Gather _, Values _ -> List.of(new PlanFragment.AtGateway(plan));
       case Broadcast(Plan input, _) ->
           List.of(new PlanFragment.AtGateway(heldIfRoom(input).orElse(input)));
+      case Sort(Shuffle(Plan input, Partitioning.Range range), _, _) ->
+          rowWise(plan, shuffles.forSorting(prepare(input, pruning), range));
       case Shuffle(Plan input, Partitioning partitioning) ->
           (isCostlyToFinish(input) ? shuffles.sparingTheGateway() : shuffles)
               .shuffle(
@@ -105,8 +107,7 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
       case SpatialShuffle side -> List.of(new PlanFragment.AtGateway(exchanged(side)));
       case CurveShuffle(Plan input, Expr geometry) ->
           spatial.byPlace(prepare(input, pruning), geometry);
-      case TableWrite write when write.isPositional() ->
-          inTurn(write, prepare(write.input(), pruning));
+      case Rank rank -> new KeyRanking(rank, shuffles).run(prepare(rank.input(), pruning));
       case Window window when window.input() instanceof Shuffle(Plan input, Partitioning.Range _) ->
           new AdaptiveWindow(window, shuffles).run(prepare(input, pruning));
       case Union union -> union(union, pruning);
@@ -175,16 +176,6 @@ public final class AdaptiveStageRunner extends ConcatenatedSource {
           Iterator<Plan> inputs = PlanBuilder.concat(List.of(rows), others).iterator();
           return step.mapInputs(_ -> inputs.next());
         });
-  }
-
-  /** Each fragment must be one task, or two would give out the same row ids. */
-  private static List<PlanFragment> inTurn(TableWrite write, List<PlanFragment> ranges) {
-    List<PlanFragment> writers = new ArrayList<>();
-    for (PlanFragment range : ranges) {
-      Preconditions.checkState(!(range instanceof PlanFragment.OverKeys));
-      writers.add(range.then(rows -> write.at(writers.size(), rows)));
-    }
-    return writers;
   }
 
   private List<PlanFragment> join(Join join, Pruning pruning) {

@@ -3,7 +3,9 @@ package org.geoquilt.operator.exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.Plan;
 
@@ -24,7 +26,8 @@ record MapOutput(WriteReport report, Exchange.Read all) {
 
   Exchange.Fetch fetch(Span span) {
     Exchange.Read read =
-        new Exchange.Read(all.id(), all.lineage(), all.types(), span.from(), span.to());
+        new Exchange.Read(
+            all.id(), all.lineage(), all.types(), span.from(), span.to(), Optional.empty());
     return new Exchange.Fetch(report.worker(), report.ranges(), read);
   }
 
@@ -32,6 +35,16 @@ record MapOutput(WriteReport report, Exchange.Read all) {
   Plan pull() {
     return new Exchange.Pull(
         all.types(), List.of(new Exchange.Fetch(report.worker(), report.ranges(), all)));
+  }
+
+  /** Returns a leaf with one stream of this very file, which is never made again. */
+  Exchange.Pull pullAsWritten(int stream, List<Type> types) {
+    Optional<Exchange.Edition> edition =
+        Optional.of(new Exchange.Edition(report.worker(), report.edition()));
+    Exchange.Read read =
+        new Exchange.Read(all.id(), all.lineage(), types, stream, stream + 1, edition);
+    return new Exchange.Pull(
+        types, List.of(new Exchange.Fetch(report.worker(), report.ranges(), read)));
   }
 
   /** The partitions, or any other things in a row, [from, to). */

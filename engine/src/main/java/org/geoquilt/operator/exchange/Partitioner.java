@@ -1,9 +1,10 @@
 package org.geoquilt.operator.exchange;
 
-import java.util.Arrays;
+import com.google.common.primitives.Booleans;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.key.HashPartitioning;
@@ -18,7 +19,7 @@ interface Partitioner {
 
   static Partitioner of(Partitioning partitioning, int count, List<Type> rowTypes) {
     return switch (partitioning) {
-      case Partitioning.Single _ -> rows -> new int[rows.size()];
+      case Partitioning.Single _, Partitioning.KeysApart _ -> rows -> new int[rows.size()];
       case Partitioning.Hash(List<Expr> keys) -> byHash(keys, count);
       case Partitioning.Range range -> byRange(range, rowTypes);
     };
@@ -34,12 +35,45 @@ interface Partitioner {
   private static Partitioner byRange(Partitioning.Range range, List<Type> rowTypes) {
     RowComparator order = new RowComparator(range.orderOfKeys(), range.keyTypes(rowTypes));
     Batch bounds = range.bounds().flat();
+    long[] leadingBounds = ascendingNumbers(range, bounds);
     return rows -> {
       Batch keys = range.keysOf(rows);
       int[] partitions = new int[rows.size()];
-      Arrays.setAll(partitions, row -> boundsUpTo(keys, row, bounds, order));
+      long[] leading = leadingBounds == null ? null : ascendingNumbers(range, keys);
+      for (int row = 0; row < partitions.length; row++) {
+        int below = leading == null ? 0 : countBelow(leadingBounds, leading[row]);
+        boolean isDecided =
+            leading != null
+                && (below == leadingBounds.length || leadingBounds[below] != leading[row]);
+        partitions[row] = isDecided ? below : boundsUpTo(keys, row, bounds, order);
+      }
       return partitions;
     };
+  }
+
+  /**
+   * Returns the first key if it is an ascending number that is never NULL, as row ids are;
+   * otherwise null.
+   */
+  private static long[] ascendingNumbers(Partitioning.Range range, Batch keys) {
+    return keys.size() > 0
+            && !range.keys().isEmpty()
+            && !range.keys().getFirst().descending()
+            && keys.column(0) instanceof LongVector(long[] values, boolean[] nulls)
+            && (nulls == null || !Booleans.contains(nulls, true))
+        ? values
+        : null;
+  }
+
+  /** A binary search whose choices can be conditional moves, since the values are random. */
+  private static int countBelow(long[] sorted, long value) {
+    int base = 0;
+    for (int left = sorted.length; left > 1; ) {
+      int half = left >>> 1;
+      base += sorted[base + half - 1] < value ? half : 0;
+      left -= half;
+    }
+    return sorted[base] < value ? base + 1 : base;
   }
 
   /** A binary search for how many bounds are not after the row. */

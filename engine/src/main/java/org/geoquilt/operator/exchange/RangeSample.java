@@ -20,6 +20,11 @@ final class RangeSample {
   /** A task keeps from half as many up to this. A partition is then within about an eighth. */
   private static final int MOST_KEYS = 128;
 
+  /** A task with many rows keeps a key for so many of them, since its sort has more ranges. */
+  private static final int SPARSE_STRIDE = 4096;
+
+  private static final int MOST_SPARSE_KEYS = 1024;
+
   private final Partitioning.Range range;
   private final List<Type> keyTypes;
   private Batch kept;
@@ -34,7 +39,7 @@ final class RangeSample {
 
   /** Keeps each row whose number is a multiple of the stride, which doubles as rows come. */
   void add(Batch rows) {
-    while (seen + rows.size() > stride * MOST_KEYS) {
+    while (seen + rows.size() > stride * (stride < SPARSE_STRIDE ? MOST_KEYS : MOST_SPARSE_KEYS)) {
       stride *= 2;
       kept = kept.take(every(2, 0, kept.size()));
     }
@@ -54,12 +59,12 @@ final class RangeSample {
   }
 
   /** The partitioning into at most so many ranges of about equal rows. */
-  static Partitioning.Range bounded(
-      Partitioning.Range range, List<Type> rowTypes, List<WriteReport> reports, int count) {
-    List<Type> keyTypes = range.keyTypes(rowTypes);
+  static Partitioning.Range bounded(Partitioning.Range range, MapOutputs files, int count) {
+    List<Type> keyTypes = range.keyTypes(files.types());
     List<Batch> samples = new ArrayList<>();
     DoubleArrayList weights = new DoubleArrayList();
-    for (WriteReport report : reports) {
+    for (MapOutput file : files.outputs()) {
+      WriteReport report = file.report();
       Batch sample = report.sample().getFirst();
       samples.add(sample);
       weights.addAll(

@@ -1,10 +1,13 @@
 package org.geoquilt.operator.exchange;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.operator.exchange.MapOutput.Span;
@@ -31,6 +34,19 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   /** The rows of a {@link Shuffle}: one fragment at the gateway, or one for each span in order. */
   List<PlanFragment> shuffle(
       List<PlanFragment> relation, Partitioning partitioning, UnaryOperator<Plan> combiner) {
+    return exchange(relation, partitioning, files -> amongWorkers(files, combiner, false));
+  }
+
+  /** The same for a sort, whose ranges are small and so may be several for each worker. */
+  List<PlanFragment> forSorting(List<PlanFragment> relation, Partitioning.Range range) {
+    return exchange(
+        relation, range, (MapOutputs files) -> amongWorkers(files, UnaryOperator.identity(), true));
+  }
+
+  private List<PlanFragment> exchange(
+      List<PlanFragment> relation,
+      Partitioning partitioning,
+      Function<MapOutputs, List<PlanFragment>> ifMany) {
     if (PlanFragment.areAtGateway(relation)) {
       return relation;
     }
@@ -40,7 +56,7 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
         partitioning instanceof Partitioning.Range
             ? stages.write("sample for ranges", relation, partitioning, 1, few)
             : stages.write("partition by hash", relation, partitioning, workers, few);
-    return written.size().fitsIn(few) ? stages.atGateway(written) : amongWorkers(written, combiner);
+    return written.size().fitsIn(few) ? stages.atGateway(written) : ifMany.apply(written);
   }
 
   /** All the rows as one fragment at the gateway, however many. They need not be repeatable. */
@@ -59,20 +75,23 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
     }
     return written.size().bytes() <= limits.sharedBytes()
         ? inPlace(written)
-        : amongWorkers(written, UnaryOperator.identity());
+        : amongWorkers(written, UnaryOperator.identity(), false);
   }
 
-  private List<PlanFragment> amongWorkers(MapOutputs written, UnaryOperator<Plan> combiner) {
+  private List<PlanFragment> amongWorkers(
+      MapOutputs written, UnaryOperator<Plan> combiner, boolean inSmallRanges) {
     List<PlanFragment.Host> hosts = stages.readersOf(List.of(written));
     Optional<MapOutputs> moved = stages.inFiles(written, hosts);
     if (moved.isEmpty()) {
       return stages.atGateway(written);
     }
     MapOutputs files = moved.get();
+    int count = inSmallRanges ? limits.sortedRanges(files.size(), hosts.size()) : hosts.size();
     if (written.partitioning() instanceof Partitioning.Range range) {
-      files = inRanges(files, range, hosts.size());
+      files = inRanges(files, range, count);
     }
-    return readers(files, hosts, combiner);
+    return readers(
+        files, ImmutableList.copyOf(Iterables.limit(Iterables.cycle(hosts), count)), combiner);
   }
 
   /** One fragment for each span of the files' partitions, in order. */
@@ -89,8 +108,7 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
 
   /** Each worker reads its own file again, now that the bounds can be known. */
   private MapOutputs inRanges(MapOutputs sampled, Partitioning.Range range, int count) {
-    List<WriteReport> reports = sampled.outputs().stream().map(MapOutput::report).toList();
-    Partitioning.Range bounded = RangeSample.bounded(range, sampled.types(), reports, count);
+    Partitioning.Range bounded = RangeSample.bounded(range, sampled, count);
     return stages.write(
         "partition by ranges",
         inPlace(sampled),

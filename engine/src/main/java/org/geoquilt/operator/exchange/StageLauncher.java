@@ -63,11 +63,13 @@ final class StageLauncher implements AutoCloseable {
     this.inlineRows = context.memory().reserve("a shuffle");
   }
 
-  /** The rows of one fragment after another. Those on single workers all start at once. */
+  /** The rows of one fragment after another. Two for each worker start ahead of their turn. */
   BatchSource run(List<PlanFragment> relation) {
     Stage stage = new Stage("gather");
     return new Prefetcher<>(
-            withSharedValues(relation), relation.size(), fragment -> start(fragment, stage))
+            withSharedValues(relation),
+            2 * context.workers() + 2,
+            fragment -> start(fragment, stage))
         .map(
             batch -> {
               stage.addRows(batch.size());
@@ -180,7 +182,12 @@ final class StageLauncher implements AutoCloseable {
       Exchange.Write write = writer.lineage;
       reads.add(
           new Exchange.Read(
-              write.id(), context.share(write), write.source().types(), 0, write.partitions()));
+              write.id(),
+              context.share(write),
+              write.source().types(),
+              0,
+              write.partitions(),
+              Optional.empty()));
     }
     List<MapOutput> outputs = new ArrayList<>();
     await(

@@ -11,6 +11,8 @@ import org.geoquilt.plan.Exchange;
  * What one task of an {@link Exchange.Write} tells the gateway.
  *
  * @param bytes of each partition of its shuffle file; none if it made no file
+ * @param rows of each partition, if they are ranges
+ * @param edition drawn anew whenever a file is filled
  * @param inline its encoded batches, if it made no file
  * @param sample evenly spaced keys, for a range partitioning that has no bounds yet
  */
@@ -19,6 +21,8 @@ record WriteReport(
     KeyRanges ranges,
     Exchange.Size size,
     long[] bytes,
+    long[] rows,
+    long edition,
     List<byte[]> inline,
     List<Batch> sample) {
   private static final RecordCodec<WriteReport> CODEC = RecordCodec.of(WriteReport.class);
@@ -36,6 +40,6 @@ record WriteReport(
   }
 
   WriteReport withoutInlineRows() {
-    return new WriteReport(worker, ranges, size, bytes, List.of(), sample);
+    return new WriteReport(worker, ranges, size, bytes, rows, edition, List.of(), sample);
   }
 }

@@ -1,10 +1,12 @@
 package org.geoquilt.operator.factory;
 
 import com.google.common.math.LongMath;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.geoquilt.data.format.copy.CopyEncoder;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
@@ -34,6 +36,7 @@ import org.geoquilt.operator.write.FewRowsOperator;
 import org.geoquilt.operator.write.TableWriter;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.CopyOutput;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
 import org.geoquilt.plan.FewRows;
@@ -120,6 +123,9 @@ public final class OperatorFactory {
       case PartialAggregate first ->
           new PartialAggregation(
               first, WeightedRows.plain(open(first.input())), this::open, context.memory());
+      case CopyOutput copy ->
+          new CopyEncoder(
+              open(copy.input()), copy.options(), copy.columns(), ZoneId.of(copy.zone()));
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);
       case TableWrite write -> TableWriter.open(write, open(write.input()), context);
       case IntermediateAggregate merge ->

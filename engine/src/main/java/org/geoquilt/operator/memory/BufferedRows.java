@@ -7,15 +7,20 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.geoquilt.data.format.columns.PackedObjects;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.SharedValues;
@@ -23,6 +28,11 @@ import org.geoquilt.data.vector.Vector;
 
 /** Rows that an operator keeps, flat, with their count and their estimated size. */
 public final class BufferedRows {
+  /**
+   * A point takes 16 bytes as coordinates, and up to this if it must be packed with other shapes.
+   */
+  private static final long POINT_BYTES = 33;
+
   private final List<Type> types;
   private List<Batch> batches = new ArrayList<>();
   private long rows;
@@ -46,42 +56,66 @@ public final class BufferedRows {
   }
 
   /**
-   * The same, but points that are coordinates stay so. Then {@link #drain} may give them so too.
+   * The same, but columns that have no object for a row stay so: coordinates, short decimals and
+   * {@link PackedObjects}. Then {@link #drain} may give them so too.
    */
-  public void addKeepingPoints(Batch batch) {
+  public void addCompact(Batch batch) {
     if (batch.size() > 0) {
-      keep(new Batch(batch.size(), Lists.transform(batch.columns(), BufferedRows::pointsOrFlat)));
+      keep(compact(batch));
     }
   }
 
-  private static Vector pointsOrFlat(Vector column) {
+  /**
+   * Returns the rows as {@link #addCompact} keeps them, with nothing of other rows or of stored
+   * data.
+   */
+  public static Batch compact(Batch rows) {
+    return new Batch(rows.size(), Lists.transform(rows.columns(), BufferedRows::compact));
+  }
+
+  private static Vector compact(Vector column) {
+    if (column instanceof PackedObjects packed) {
+      return packed.compact();
+    }
     PointColumn points = PointColumn.of(column);
-    return points == null ? column.flat() : new ComputedPoints(points);
+    return points != null
+        ? new ComputedPoints(points)
+        : column instanceof DecimalVector ? column : column.flat();
+  }
+
+  /** Returns the heap that rows take which are {@link #compact}. */
+  public static long bytesOf(Batch rows) {
+    return bytesOf(rows, HeapSize::of);
+  }
+
+  private static long bytesOf(Batch rows, ToLongFunction<Batch> ofFlat) {
+    List<Vector> flat = new ArrayList<>();
+    long bytes = 0;
+    for (Vector column : rows.columns()) {
+      switch (column) {
+        case PackedObjects packed -> bytes += packed.heapBytes();
+        case ComputedPoints _ -> bytes += POINT_BYTES * rows.size();
+        case DecimalVector decimals -> flat.add(decimals.unscaled());
+        default -> flat.add(column);
+      }
+    }
+    return bytes + ofFlat.applyAsLong(new Batch(rows.size(), flat));
   }
 
   private void keep(Batch batch) {
     batches.add(batch);
     rows += batch.size();
-    bytes += HeapSize.of(batch);
+    bytes += bytesOf(batch);
   }
 
   /** Reads on until the source ends, which gives true, or until one of the limits is reached. */
   public boolean fill(BatchSource source, long mostRows, long mostBytes) {
-    return fill(source, mostRows, mostBytes, this::add);
-  }
-
-  /** The same, by {@link #addKeepingPoints}. */
-  public boolean fillKeepingPoints(BatchSource source, long mostRows, long mostBytes) {
-    return fill(source, mostRows, mostBytes, this::addKeepingPoints);
-  }
-
-  private boolean fill(BatchSource source, long mostRows, long mostBytes, Consumer<Batch> adder) {
     while (rows < mostRows && bytes < mostBytes) {
       Batch batch = source.next();
       if (batch == null) {
         return true;
       }
-      adder.accept(batch);
+      add(batch);
     }
     return false;
   }
@@ -98,7 +132,8 @@ public final class BufferedRows {
   public long retainedBytes() {
     for (; counted < batches.size(); counted++) {
       batches.set(counted, withKnownGiants(batches.get(counted)));
-      retainedBytes += HeapSize.retainedBy(batches.get(counted), largeValues);
+      retainedBytes +=
+          bytesOf(batches.get(counted), flat -> HeapSize.retainedBy(flat, largeValues));
     }
     return retainedBytes;
   }
@@ -137,12 +172,28 @@ public final class BufferedRows {
 
   private Vector concatenated(int column) {
     List<Vector> parts = Lists.transform(batches, batch -> batch.column(column));
-    return parts.stream()
-        .filter(ComputedPoints.class::isInstance)
-        .findFirst()
-        .map(first -> PointColumn.concat(parts, PointColumn.of(first).srid()))
-        .<Vector>map(ComputedPoints::new)
-        .orElseGet(() -> Batch.concat(types.get(column), (int) rows, batches, column));
+    Type type = types.get(column);
+    Optional<PointColumn> some =
+        parts.stream().filter(ComputedPoints.class::isInstance).findFirst().map(PointColumn::of);
+    PointColumn points = some.map(first -> PointColumn.concat(parts, first.srid())).orElse(null);
+    if (points != null) {
+      return new ComputedPoints(points);
+    } else if (!parts.isEmpty()
+        && parts.getFirst() instanceof DecimalVector first
+        && parts.stream()
+            .allMatch(
+                part -> part instanceof DecimalVector other && other.scale() == first.scale())) {
+      List<Batch> digits =
+          Lists.transform(
+              parts, part -> new Batch(part.size(), List.of(((DecimalVector) part).unscaled())));
+      return new DecimalVector(
+          (LongVector) Batch.concat(Type.BIGINT, (int) rows, digits, 0), first.scale());
+    }
+    PackedObjects packed =
+        PackedObjects.suits(type) && parts.stream().anyMatch(LazyVector.class::isInstance)
+            ? PackedObjects.concat(type, parts)
+            : null;
+    return packed != null ? packed : Batch.concat(type, (int) rows, batches, column);
   }
 
   /** Hands over all the rows as one batch, and holds none. For a moment they exist twice. */

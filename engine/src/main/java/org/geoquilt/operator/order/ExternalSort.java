@@ -12,7 +12,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
@@ -102,7 +101,7 @@ public final class ExternalSort extends ConcatenatedSource {
   }
 
   private void hold(Batch batch) {
-    held.addKeepingPoints(order.withFlatKeys(batch));
+    held.addCompact(order.withFlatKeys(batch));
     if (held.rows() / 2 >= limit) {
       Batch best = sortHeld((int) limit).next();
       held.add(best);
@@ -140,9 +139,9 @@ public final class ExternalSort extends ConcatenatedSource {
     long mergeBytes = 0;
     for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
       context.checkpoint();
-      Batch flat = batch.flat();
-      mergeBytes = Math.max(mergeBytes, SortedRunMerger.bytesFor(flat));
-      runs.append(runCount, flat);
+      Batch compact = BufferedRows.compact(batch);
+      mergeBytes = Math.max(mergeBytes, SortedRunMerger.bytesFor(compact));
+      runs.append(runCount, compact);
     }
     unmerged.add(new Run(runCount++, mergeBytes));
     memory.close();
@@ -157,9 +156,9 @@ public final class ExternalSort extends ConcatenatedSource {
         if (next == null) {
           return null;
         }
-        Batch rows = next.flat();
+        Batch rows = BufferedRows.compact(next);
         return BatchSource.inSlices(
-            rows.size(), batchRows(HeapSize.of(rows), rows.size()), rows::slice);
+            rows.size(), batchRows(BufferedRows.bytesOf(rows), rows.size()), rows::slice);
       }
     };
   }

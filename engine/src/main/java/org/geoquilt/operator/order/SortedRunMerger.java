@@ -6,7 +6,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
-import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.operator.memory.BufferedRows;
 import org.geoquilt.operator.memory.MemoryReservation;
@@ -32,7 +31,7 @@ final class SortedRunMerger extends ConcatenatedSource {
     boolean advance() {
       if (batch == null || position == batch.size()) {
         Batch next = source.next();
-        batch = next == null ? null : next.flat();
+        batch = next == null ? null : BufferedRows.compact(order.withFlatKeys(next));
         position = 0;
         long needed = batch == null ? 0 : bytesFor(batch);
         memory.add(needed - bytes);
@@ -71,9 +70,9 @@ final class SortedRunMerger extends ConcatenatedSource {
     this.context = context;
   }
 
-  /** Returns the memory that a merge holds while this flat batch is a run's current one. */
+  /** Returns the memory that a merge holds while this compact batch is a run's current one. */
   static long bytesFor(Batch batch) {
-    return 3 * HeapSize.of(batch);
+    return 3 * BufferedRows.bytesOf(batch);
   }
 
   @Override
@@ -89,7 +88,7 @@ final class SortedRunMerger extends ConcatenatedSource {
             .min((a, b) -> order.compare(a, a.size() - 1, b, b.size() - 1))
             .orElseThrow();
     BufferedRows ready = new BufferedRows(types);
-    runs.forEach(run -> ready.add(run.takeThrough(bound)));
+    runs.forEach(run -> ready.addCompact(run.takeThrough(bound)));
     Batch rows = ready.drain();
     return BatchSource.inSlices(rows.take(order.sort(rows, context::checkpoint)));
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.geoquilt.catalog.statistics.StatisticsCollector;
 import org.geoquilt.catalog.statistics.TableStatistics;
@@ -88,10 +87,10 @@ public final class TableWriter extends ConcatenatedSource {
     Optional<Adder> adder = plan.additions().map(Adder::new);
     Optional<PartSorter> tombstones =
         plan.removes() ? Optional.of(newSorter(SegmentSchema.TOMBSTONES)) : Optional.empty();
-    List<Integer> old =
-        PlanBuilder.positions(
-            adder.map(each -> each.all.size()).orElse(0), PlanBuilder.width(plan.input()));
-    boolean onGlobe = plan.removes() && plan.input().types().getLast() == Type.GEOGRAPHY;
+    int width =
+        PlanBuilder.width(plan.input()) - (adder.filter(Adder::hasRanks).isPresent() ? 1 : 0);
+    List<Integer> old = PlanBuilder.positions(adder.map(each -> each.all.size()).orElse(0), width);
+    boolean onGlobe = plan.removes() && plan.input().types().get(width - 1) == Type.GEOGRAPHY;
     for (Batch rows = input.next(); rows != null; rows = input.next()) {
       context.checkpoint();
       if (adder.isPresent()) {
@@ -146,7 +145,7 @@ public final class TableWriter extends ConcatenatedSource {
     final PartSorter sorter;
     final StatisticsCollector statistics;
 
-    /** Null if the ids are shifted. */
+    /** Null unless the ids are allotted. */
     final RowIdBlocks blocks;
 
     final Map<Integer, GivenValues> givenValues = new HashMap<>();
@@ -165,10 +164,12 @@ public final class TableWriter extends ConcatenatedSource {
             case RowIds.Allotted allotment ->
                 new RowIdBlocks(
                     ownRange(allotment), allotment.range(), () -> spools.nextBlock(plan.id()));
-            case RowIds.Consecutive own ->
-                new RowIdBlocks(own.first(), own.range(), new AtomicLong()::getAndIncrement);
-            case RowIds.Shifted _ -> null;
+            case RowIds.Shifted _, RowIds.ByRank _ -> null;
           };
+    }
+
+    boolean hasRanks() {
+      return additions.ids() instanceof RowIds.ByRank;
     }
 
     private long ownRange(RowIds.Allotted allotment) {
@@ -181,7 +182,8 @@ public final class TableWriter extends ConcatenatedSource {
     }
 
     void add(Batch given) {
-      Batch rows = checker.finish(numbered(given.select(all)));
+      long[] ranks = hasRanks() ? ((LongVector) given.columns().getLast().flat()).values() : null;
+      Batch rows = checker.finish(numbered(given.select(all), ranks));
       GivenValues.ofSerialColumns(
               additions.constraints().columns(), additions.numbered().keySet(), rows)
           .forEach((column, values) -> givenValues.merge(column, values, GivenValues::merge));
@@ -191,13 +193,15 @@ public final class TableWriter extends ConcatenatedSource {
       sorter.append(
           rows,
           switch (additions.ids()) {
-            case RowIds.Allotted _, RowIds.Consecutive _ -> blocks.take(rows.size());
+            case RowIds.Allotted _ -> blocks.take(rows.size());
+            case RowIds.ByRank ids -> ids.of(ranks);
             case RowIds.Shifted shift ->
                 shift.of(((LongVector) given.column(all.size()).flat()).values());
           });
     }
 
-    private Batch numbered(Batch rows) {
+    /** Without ranks, the rows are numbered as they come. */
+    private Batch numbered(Batch rows, long[] ranks) {
       List<Vector> columns = new ArrayList<>(rows.columns());
       long first = sorter.rows();
       additions
@@ -207,7 +211,9 @@ public final class TableWriter extends ConcatenatedSource {
                   columns.set(
                       column,
                       new LongVector(
-                          LongStream.range(first, first + rows.size())
+                          (ranks == null
+                                  ? LongStream.range(first, first + rows.size())
+                                  : LongStream.of(ranks))
                               .map(row -> row * increment)
                               .toArray())));
       return new Batch(rows.size(), columns);

@@ -13,7 +13,7 @@ import org.geoquilt.tiling.sampling.Sample;
  *
  * @param sample of the added rows
  * @param statistics of the same
- * @param firstRowId by which receipts are put in order; 0 if ids are shifted
+ * @param firstRowId by which receipts are put in order; 0 unless ids are allotted
  * @param given the values that the rows brought for each serial column, by its position
  * @param invalidShapes how many of the added geometries have an invalid polygon
  */
@@ -29,6 +29,13 @@ public record WriteReceipt(
 
   /** At least one row or tombstone. */
   public record Rows(Spool spool, PartFacts facts) {}
+
+  /**
+   * Whether its serial numbers count from its own first row, and not from the first of all tasks.
+   */
+  public boolean countsByItself() {
+    return firstRowId != 0;
+  }
 
   /** How many rows the task was given. */
   public long rows() {

@@ -1,15 +1,22 @@
 package org.geoquilt.optimizer.distribution;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Partitioning;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Rank;
 import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
 
@@ -48,6 +55,46 @@ public final class WritePlacement {
               && shuffle.partitioning() instanceof Partitioning.Range;
       default -> false;
     };
+  }
+
+  /**
+   * Returns a plan that {@link #endsInRanges} with a {@link Rank} in place of its sort, and the
+   * rank as a further column.
+   */
+  public static Plan ranked(Plan plan, Optional<String> shunned) {
+    if (plan instanceof Sort(Shuffle(Plan rows, _), List<SortKey> keys, _)) {
+      return new Rank(rows, keys, shunned);
+    }
+    Plan input = ranked(plan.inputs().getFirst(), shunned);
+    return plan instanceof Project(_, List<Expr> values)
+        ? new Project(input, PlanBuilder.concat(values, List.of(PlanBuilder.lastColumn(input))))
+        : plan.mapInputs(_ -> input);
+  }
+
+  /**
+   * Whether a plan that {@link #endsInRanges} drops rows after its sort, which leaves gaps in their
+   * ranks.
+   */
+  public static boolean filtersSortedRows(Plan plan) {
+    return plan instanceof Filter
+        || (!(plan instanceof Sort) && filtersSortedRows(plan.inputs().getFirst()));
+  }
+
+  /**
+   * Returns a distributed plan whose rows are encoded by a step. Sorted ranges are encoded by their
+   * tasks. Other rows stream, and are encoded at the gateway, which must see each of them to resume
+   * a task that has failed.
+   */
+  public static Plan encoded(Plan plan, UnaryOperator<Plan> step) {
+    return endsInRanges(plan) && canLeaveGateway(plan) ? whereMade(plan, step) : step.apply(plan);
+  }
+
+  /** Volatile calls after a sort may be the session's, or rely on the order. */
+  private static boolean canLeaveGateway(Plan plan) {
+    return plan instanceof Gather
+        || (Determinism.canMerge(plan)
+            && !Determinism.callsSequences(plan)
+            && canLeaveGateway(plan.inputs().getFirst()));
   }
 
   /** Whether a logical plan's rows may come in an order that its query asked for. */

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
@@ -87,8 +88,13 @@ public final class QueryDriver {
 
   /** Plans the joins, divides the work between the workers and this gateway, and runs it lazily. */
   public Query start(QueryRequest request) {
+    return startAmended(request, UnaryOperator.identity());
+  }
+
+  /** The same, with a last change to the distributed plan. */
+  public Query startAmended(QueryRequest request, UnaryOperator<Plan> change) {
     UniqueColumns.Use proofs = uniqueColumns.forQuery(request);
-    return start(request, proofs::plan, whenEnded.andThen(proofs::ended));
+    return start(request, () -> change.apply(proofs.plan()), whenEnded.andThen(proofs::ended));
   }
 
   /** Runs a distributed plan on the request's snapshot, in place of the request's own. */

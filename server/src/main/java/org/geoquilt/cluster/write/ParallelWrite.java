@@ -107,7 +107,7 @@ public final class ParallelWrite implements AutoCloseable {
         receipts.stream().sorted(Comparator.comparingLong(WriteReceipt::firstRowId)).toList()) {
       if (receipt.added().isPresent()) {
         WriteReceipt.Rows rows = receipt.added().get();
-        long before = next;
+        long before = receipt.countsByItself() ? next : 0;
         Map<Integer, Long> first =
             Map.copyOf(Maps.transformValues(numbers, run -> run.get(before)));
         shares.add(new WriteReceipt.Rows(rows.spool().numberedFrom(first), rows.facts()));

@@ -38,6 +38,7 @@ import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Rank;
 import org.geoquilt.plan.RowIds;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -262,7 +263,7 @@ final class WriteExecution {
       case DELETE -> Optional.of(new Route(distributed, 0, _ -> null));
       case INSERT ->
           isSorted()
-              ? byRanges(distributed)
+              ? byRanks(distributed)
               : Optional.of(
                   new Route(
                       distributed,
@@ -284,16 +285,21 @@ final class WriteExecution {
   }
 
   private Optional<Route> bySorting() {
-    return byRanges(Optimizer.plan(inOrder(request.plan()), request.snapshot()));
+    return byRanks(Optimizer.plan(inOrder(request.plan()), request.snapshot()));
   }
 
-  /** There is a range for each worker, and room for as many more workers. */
-  private Optional<Route> byRanges(Plan sorted) {
-    int tasks = 2 * load.workers().size();
+  /** Serial numbers follow the ranks, and must have no gaps. */
+  private Optional<Route> byRanks(Plan sorted) {
+    if (!WritePlacement.endsInRanges(sorted)
+        || (numbering.fillsColumns() && WritePlacement.filtersSortedRows(sorted))) {
+      return Optional.empty();
+    }
+    long length = load.workers().size() * idRange;
     return Optional.of(
-            new Route(
-                sorted, tasks * idRange, first -> new RowIds.Consecutive(first, tasks, idRange)))
-        .filter(_ -> WritePlacement.endsInRanges(sorted));
+        new Route(
+            WritePlacement.ranked(sorted, shunned),
+            length,
+            first -> new RowIds.ByRank(first, length)));
   }
 
   /** A worker that runs out of row ids fails with 54000. The next attempt then gets the most. */
@@ -301,6 +307,11 @@ final class WriteExecution {
     try {
       return attempt(route);
     } catch (SqlException failure) {
+      Optional<String> loser = Rank.loserIn(failure);
+      if (loser.isPresent()) {
+        shunned = loser.filter(_ -> load.workers().size() > 1);
+        return OptionalLong.empty();
+      }
       if (failure.state() != SqlState.PROGRAM_LIMIT_EXCEEDED || idRange == RowIds.MAX_RANGE) {
         throw failure;
       }

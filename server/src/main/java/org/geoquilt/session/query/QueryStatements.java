@@ -1,6 +1,7 @@
 package org.geoquilt.session.query;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
@@ -11,12 +12,15 @@ import org.geoquilt.data.format.Json;
 import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.optimizer.distribution.WritePlacement;
+import org.geoquilt.plan.CopyOutput;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
@@ -43,15 +47,17 @@ public final class QueryStatements {
   }
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
-    if (copy.options().isColumns()) {
-      throw SqlException.unsupported("COPY TO in the format columns");
-    }
     PlannedQuery query =
         copy.options().format() == CopyOptions.Format.BACKUP && copy.wholeTable() != null
             ? storedRows(context.table(copy.wholeTable()), context.rights())
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
-    return new StatementResult.CopyOut(writer, context.queries().start(query.plan()));
+    String zone = SessionZone.current().getId();
+    UnaryOperator<Plan> encoding =
+        rows -> new CopyOutput(rows, query.columns(), copy.options(), zone);
+    return new StatementResult.CopyOut(
+        writer,
+        context.queries().start(query.plan(), plan -> WritePlacement.encoded(plan, encoding)));
   }
 
   private static PlannedQuery storedRows(Table table, StatementRights rights) {

@@ -3,23 +3,16 @@ package org.geoquilt.session.statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
-import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
-import org.geoquilt.plan.Generate;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
-import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 
@@ -33,14 +26,6 @@ import org.geoquilt.plan.SortKey;
 record LeadingRows(Function<Plan, BatchSource> queries) {
   /** How many rows are tried, in turn, before all are joined. */
   private static final List<Long> TRIED_ROWS = List.of(64L, 2048L, 65_536L);
-
-  /**
-   * The rows of a join's first table.
-   *
-   * @param id the column of their ids
-   * @param joining gives the whole join, with other rows in their place
-   */
-  private record FirstTable(Plan rows, int id, UnaryOperator<Plan> joining) {}
 
   /** Returns the same object if it has no such LIMIT. */
   Plan narrow(Plan plan) {
@@ -61,11 +46,11 @@ record LeadingRows(Function<Plan, BatchSource> queries) {
         || sort.limit() == Long.MAX_VALUE
         || sort.keys().isEmpty()
         || sort.keys().getFirst().descending()
-        || !hasJoin(sort)
+        || !FirstTable.hasJoin(sort)
         || !Determinism.isRepeatable(sort)) {
       return Optional.empty();
     }
-    return firstTable(sort.input(), sort.keys().getFirst().column())
+    return FirstTable.of(sort.input(), sort.keys().getFirst().column())
         .flatMap(table -> enoughPairs(table, sort.limit()))
         .map(pairs -> new Sort(pairs, sort.keys(), sort.limit()));
   }
@@ -98,65 +83,5 @@ record LeadingRows(Function<Plan, BatchSource> queries) {
       }
       return Optional.empty();
     }
-  }
-
-  /**
-   * Follows a column down to the highest plan without a join, which has any policy within it. It
-   * returns nothing unless the column holds row ids.
-   */
-  private static Optional<FirstTable> firstTable(Plan plan, int column) {
-    if (plan instanceof Scan scan) {
-      return Optional.of(new FirstTable(scan, column, rows -> rows))
-          .filter(_ -> scan.columns().get(column) == Scan.ROW_ID);
-    }
-    return columnBelow(plan, column)
-        .flatMap(below -> firstTable(plan.inputs().getFirst(), below))
-        .map(
-            table ->
-                hasJoin(plan)
-                    ? new FirstTable(
-                        table.rows(), table.id(), rows -> over(plan, table.joining().apply(rows)))
-                    : new FirstTable(plan, column, rows -> rows));
-  }
-
-  /** Only operators that treat each row of their first input by itself pass a column on. */
-  private static Optional<Integer> columnBelow(Plan plan, int column) {
-    if (plan instanceof Project list) {
-      return list.expressions().get(column) instanceof Expr.Input below
-          ? Optional.of(below.index())
-          : Optional.empty();
-    }
-    boolean isRowWise =
-        switch (plan) {
-          case Filter _, Generate _, NearestJoin _ -> true;
-          case Join join -> join.kind() != JoinKind.RIGHT && join.kind() != JoinKind.FULL;
-          case Fence fence -> !fence.secures() || !hasJoin(fence);
-          case Sort sort -> sort.limit() == Long.MAX_VALUE;
-          default -> false;
-        };
-    return Optional.of(column)
-        .filter(_ -> isRowWise && column < PlanBuilder.width(plan.inputs().getFirst()));
-  }
-
-  private static Plan over(Plan operator, Plan firstInput) {
-    return switch (operator) {
-      case Join join -> new Join(join.kind(), firstInput, join.right(), join.condition());
-      case NearestJoin join ->
-          new NearestJoin(
-              join.kind(),
-              firstInput,
-              join.right(),
-              join.condition(),
-              join.distance(),
-              join.tieBreaks(),
-              join.count());
-      default -> operator.mapInputs(_ -> firstInput);
-    };
-  }
-
-  private static boolean hasJoin(Plan plan) {
-    return plan instanceof Join
-        || plan instanceof NearestJoin
-        || plan.inputs().stream().anyMatch(LeadingRows::hasJoin);
   }
 }

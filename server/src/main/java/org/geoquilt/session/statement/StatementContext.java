@@ -121,12 +121,12 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
                 : List.of());
     this.memory = memory;
     this.defining = statement instanceof Statement.Definition;
-    // Shards are divided by place, and a sort would put all rows into the first.
+    // A backup has each row's id, by which a restore finds the order. Its shards may go by place.
     exportsRows =
-        (statement instanceof Statement.CopyTo
-                || ((statement instanceof Statement.Query || statement instanceof Statement.Declare)
-                    && settings.keepsRowOrder()))
-            && settings.get(Setting.RESULT_SHARD).isEmpty();
+        (statement instanceof Statement.CopyTo copy
+                && (!copy.options().isBackup() || settings.get(Setting.RESULT_SHARD).isEmpty()))
+            || ((statement instanceof Statement.Query || statement instanceof Statement.Declare)
+                && settings.keepsRowOrder());
     this.started = transaction.beginStatement();
     this.text = text;
     this.parameters = parameters;

@@ -3,6 +3,7 @@ package org.geoquilt.session.statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
@@ -235,7 +236,12 @@ public final class StatementQueries {
    * snapshot pinned, and so may outlive this context.
    */
   public Query start(Plan plan) {
-    Query query = startShard(plan);
+    return start(plan, UnaryOperator.identity());
+  }
+
+  /** The same, with a last change to the distributed plan. */
+  public Query start(Plan plan, UnaryOperator<Plan> change) {
+    Query query = startShard(plan, change);
     return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null);
   }
 
@@ -251,7 +257,7 @@ public final class StatementQueries {
 
   /** Starts the query of a cursor, which only the statements that read it can cancel. */
   public Query startCursor(Plan plan) {
-    Query query = startShard(plan);
+    Query query = startShard(plan, UnaryOperator.identity());
     Runnable stopListening =
         cancellation.listenWhileDeclared(query::cancel, transaction.access().timeLimit());
     return new PinnedQuery(
@@ -262,13 +268,15 @@ public final class StatementQueries {
     return transaction.pin().map(SnapshotPin::share).orElse(null);
   }
 
-  private Query startShard(Plan plan) {
+  private Query startShard(Plan plan, UnaryOperator<Plan> change) {
     QueryRequest request = request(plan);
     String shard = settings.get(Setting.RESULT_SHARD);
     Query query =
         shard.isEmpty()
-            ? services.driver().start(request)
-            : services.driver().start(request, () -> sharded(request, ResultShard.parse(shard)));
+            ? services.driver().startAmended(request, change)
+            : services
+                .driver()
+                .start(request, () -> change.apply(sharded(request, ResultShard.parse(shard))));
     try {
       context.memory().keepPlan(query, plan);
     } catch (SqlException refused) {
@@ -294,10 +302,20 @@ public final class StatementQueries {
   }
 
   private Plan sharded(QueryRequest request, ResultShard shard) {
-    Plan plan = planOfAllShards(request);
     // The shard in which a concealed row comes would tell where it lies.
-    return context.rights().conceals() || !repeatable
-        ? shard.undivided(plan)
-        : shard.of(plan, Determinism.isRepeatable(request.plan()), request.snapshot().layout());
+    if (context.rights().conceals() || !repeatable) {
+      return shard.undivided(planOfAllShards(request));
+    }
+    boolean isRepeatable = Determinism.isRepeatable(request.plan());
+    Snapshot snapshot = request.snapshot();
+    Optional<Plan> range =
+        context.exportsRows() && isRepeatable
+            ? new OrderShard(
+                    shard, probe -> watched(services.driver().start(requestOn(snapshot, probe))))
+                .of(request.plan())
+            : Optional.empty();
+    return range
+        .map(own -> Optimizer.plan(own, snapshot))
+        .orElseGet(() -> shard.of(planOfAllShards(request), isRepeatable, snapshot.layout()));
   }
 }

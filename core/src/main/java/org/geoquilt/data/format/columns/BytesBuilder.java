@@ -1,9 +1,9 @@
 package org.geoquilt.data.format.columns;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
 
 /** Collects the values of a {@link BlockColumn.Bytes}, up to a number that is known in advance. */
 public final class BytesBuilder {
@@ -20,6 +20,21 @@ public final class BytesBuilder {
 
   public int size() {
     return size;
+  }
+
+  /** Returns the length of all the values together. */
+  int bytes() {
+    return offsets[size];
+  }
+
+  boolean has(int value, byte[] source, int from, int to) {
+    return Arrays.equals(data, offsets[value], offsets[value + 1], source, from, to);
+  }
+
+  /** Makes room for values that are so long together. */
+  void expect(int bytes) {
+    HeapGuard.require(bytes);
+    data = Arrays.copyOf(data, Math.max(data.length, bytes));
   }
 
   /** Adds a value, or NULL for null. */
@@ -56,44 +71,16 @@ public final class BytesBuilder {
   /** Returns the values as a dictionary if few of them differ, and otherwise as they are. */
   public BlockColumn buildCompact() {
     int mostEntries = size / ROWS_FOR_EACH_ENTRY;
-    // Open addressing: a slot has one more than the first row with some value.
-    int[] slots = new int[4 * Integer.highestOneBit(mostEntries + 1)];
+    BlockColumn.Bytes all = build();
+    DistinctBytes entries = new DistinctBytes(mostEntries + 1);
     int[] ids = new int[size];
-    BytesBuilder entries = new BytesBuilder(mostEntries);
     for (int row = 0; row < size; row++) {
-      if (nulls != null && nulls[row]) {
-        ids[row] = -1;
-        continue;
+      ids[row] = all.isNull(row) ? -1 : entries.numberOf(all, row);
+      if (entries.size() > mostEntries) {
+        return all;
       }
-      int slot = slotOf(row, slots);
-      if (slots[slot] == 0) {
-        if (entries.size == mostEntries) {
-          return build();
-        }
-        slots[slot] = row + 1;
-        ids[row] = entries.size;
-        entries.add(data, offsets[row], offsets[row + 1]);
-      }
-      ids[row] = ids[slots[slot] - 1];
     }
     return new BlockColumn.Dictionary(ids, entries.build());
-  }
-
-  private int slotOf(int row, int[] slots) {
-    int hash = 0;
-    for (int at = offsets[row]; at < offsets[row + 1]; at++) {
-      hash = 31 * hash + data[at];
-    }
-    int slot = HashCommon.mix(hash) & (slots.length - 1);
-    while (slots[slot] != 0 && !isSame(row, slots[slot] - 1)) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    return slot;
-  }
-
-  private boolean isSame(int row, int other) {
-    return Arrays.equals(
-        data, offsets[row], offsets[row + 1], data, offsets[other], offsets[other + 1]);
   }
 
   public BlockColumn.Bytes build() {

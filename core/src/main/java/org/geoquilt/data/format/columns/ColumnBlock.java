@@ -57,6 +57,19 @@ public record ColumnBlock(int rows, List<Type> types, List<BlockColumn> columns)
     return new ColumnBlock(batch.size(), types, columns);
   }
 
+  /**
+   * Returns the type in which COPY TO's blocks have values of this one. What has no binary form, or
+   * loses its name in it, comes as text.
+   */
+  public static Type exportedType(Type type) {
+    return type.lasting() != type
+            || type == Type.RECORD
+            || type == Type.RECORD_ARRAY
+            || type == Type.UNKNOWN
+        ? Type.TEXT
+        : type;
+  }
+
   public byte[] toBytes() {
     return BlockEncoder.encode(this);
   }

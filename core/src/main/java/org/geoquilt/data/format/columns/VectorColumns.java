@@ -1,6 +1,7 @@
 package org.geoquilt.data.format.columns;
 
 import java.util.IdentityHashMap;
+import java.util.function.ToIntFunction;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DecimalVector;
@@ -8,6 +9,7 @@ import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
+import org.geoquilt.data.vector.SharedValues;
 import org.geoquilt.data.vector.Vector;
 
 /**
@@ -25,6 +27,12 @@ final class VectorColumns {
     DecimalVector decimals = type == Type.NUMERIC ? DecimalVector.of(values) : null;
     if (decimals != null) {
       return new BlockColumn.Decimals(longs(decimals.unscaled()), decimals.scale());
+    }
+    if (values instanceof PackedObjects packed) {
+      DistinctBytes entries = new DistinctBytes(values.size());
+      int[] ids = new int[values.size()];
+      entries.number(packed.values(), ids, 0);
+      return distinct(ids, entries);
     }
     Vector flat = values.flat();
     return switch (flat) {
@@ -50,17 +58,32 @@ final class VectorColumns {
     return new BlockColumn.Doubles(values, vector.nulls());
   }
 
-  /** An object that several rows share, as after a join or from a dictionary, is written once. */
+  /**
+   * Equal values are written once. Which rows share an object must not show, since those were read
+   * together and so lie near each other.
+   */
+  @SuppressWarnings("ReferenceEquality")
   private static BlockColumn objects(Type type, Object[] values) {
-    IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
-    BytesBuilder entries = new BytesBuilder(values.length);
+    IdentityHashMap<Object, Integer> large = new IdentityHashMap<>(2);
+    DistinctBytes entries = new DistinctBytes(values.length);
+    ToIntFunction<Object> number = value -> entries.numberOf(BinaryFormat.write(type, value));
     int[] ids = new int[values.length];
     for (int row = 0; row < ids.length; row++) {
-      ids[row] = values[row] == null ? -1 : known.computeIfAbsent(values[row], _ -> entries.size());
-      if (ids[row] == entries.size()) {
-        entries.add(BinaryFormat.write(type, values[row]));
+      if (values[row] == null) {
+        ids[row] = -1;
+      } else if (row > 0 && values[row] == values[row - 1]) {
+        ids[row] = ids[row - 1];
+      } else {
+        ids[row] =
+            SharedValues.isLarge(values[row])
+                ? large.computeIfAbsent(values[row], number::applyAsInt)
+                : number.applyAsInt(values[row]);
       }
     }
+    return distinct(ids, entries);
+  }
+
+  private static BlockColumn distinct(int[] ids, DistinctBytes entries) {
     return entries.size() == ids.length
         ? entries.build()
         : new BlockColumn.Dictionary(ids, entries.build());

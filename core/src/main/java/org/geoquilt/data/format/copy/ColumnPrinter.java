@@ -2,11 +2,17 @@ package org.geoquilt.data.format.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.HexFormat;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
+import org.geoquilt.data.format.columns.BlockColumn;
+import org.geoquilt.data.format.columns.PackedObjects;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
@@ -19,44 +25,94 @@ public final class ColumnPrinter {
   private static final long FIRST_PLAIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long LAST_PLAIN_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
 
+  /** All that the text of a {@linkplain #isPlain plain} column can have. */
+  static final String PLAIN_CHARACTERS = "0123456789ABCDEF-. ";
+
+  /** How the values are held, where that gives a quicker way to print them. */
+  private enum Form {
+    INTEGERS,
+    DATES,
+    DECIMALS,
+    POINTS,
+    PACKED,
+    PACKED_AS_HEX,
+    OBJECTS
+  }
+
   private final Type type;
   private final boolean binary;
+  private final Form form;
   private final Vector values;
+  private long[] numbers;
+  private boolean[] nulls;
+  private int scale;
+  private PointColumn points;
 
-  /** The values, if they are points that are held as coordinates; otherwise null. */
-  private final PointColumn points;
+  /** What comes before the coordinates of each point. */
+  private byte[] pointHeader;
 
+  private BlockColumn.Dictionary packed;
   private Object previous;
   private byte[] previousBytes;
 
   public ColumnPrinter(Type type, boolean binary, Vector values) {
     this.type = type;
     this.binary = binary;
-    this.points = PointColumn.of(values);
-    this.values = points == null ? values.flat() : values;
+    form = formOf(values);
+    this.values = form == Form.OBJECTS ? values.flat() : values;
+  }
+
+  private Form formOf(Vector column) {
+    points = PointColumn.of(column);
+    DecimalVector decimals = type == Type.NUMERIC && !binary ? DecimalVector.of(column) : null;
+    if (points != null) {
+      byte[] ewkb = Ewkb.writePoint(0, 0, points.srid());
+      pointHeader = Arrays.copyOf(ewkb, ewkb.length - 2 * Double.BYTES);
+      pointHeader =
+          binary
+              ? pointHeader
+              : HexFormat.of().withUpperCase().formatHex(pointHeader).getBytes(UTF_8);
+      return Form.POINTS;
+    } else if (column instanceof PackedObjects bytes && PackedObjects.suits(type)) {
+      packed = bytes.values();
+      return bytes.areShapes() && !binary ? Form.PACKED_AS_HEX : Form.PACKED;
+    } else if (decimals != null || (!binary && (type.isInteger() || type == Type.DATE))) {
+      LongVector longs = decimals != null ? decimals.unscaled() : (LongVector) column.flat();
+      numbers = longs.values();
+      nulls = longs.nulls();
+      scale = decimals != null ? decimals.scale() : 0;
+      return type == Type.DATE ? Form.DATES : scale > 0 ? Form.DECIMALS : Form.INTEGERS;
+    }
+    return Form.OBJECTS;
+  }
+
+  /** Whether its text has only {@link #PLAIN_CHARACTERS}. */
+  boolean isPlain() {
+    return type.isInteger() || type == Type.NUMERIC || type == Type.DATE || type.isSpatial();
   }
 
   public boolean isNull(int row) {
-    return points == null && values.isNull(row);
+    return switch (form) {
+      case INTEGERS, DATES, DECIMALS -> nulls != null && nulls[row];
+      case POINTS -> false;
+      case PACKED, PACKED_AS_HEX -> packed.ids()[row] < 0;
+      case OBJECTS -> values.isNull(row);
+    };
   }
 
   /** Appends the value of a row that is not NULL. */
-  @SuppressWarnings("ReferenceEquality")
   public void print(int row, OutputBuffer output) {
-    if (!binary && values instanceof LongVector longs && printPlain(longs.values()[row], output)) {
-      return;
+    switch (form) {
+      case INTEGERS, DECIMALS -> printNumber(numbers[row], output);
+      case DATES -> printDate(numbers[row], output);
+      case POINTS -> {
+        output.put(pointHeader);
+        output.putOrdinate(points.x()[row], !binary);
+        output.putOrdinate(points.y()[row], !binary);
+      }
+      case PACKED, PACKED_AS_HEX -> printPacked(packed.ids()[row], output);
+      case OBJECTS -> printObject(values.get(row), output);
     }
-    if (points != null) {
-      printPoint(Ewkb.writePoint(points.x()[row], points.y()[row], points.srid()), output);
-      return;
-    }
-    Object value = values.get(row);
-    if (value != previous) {
-      previousBytes =
-          binary ? BinaryFormat.write(type, value) : TextFormat.print(type, value).getBytes(UTF_8);
-      previous = value;
-    }
-    output.put(previousBytes);
   }
 
   /** Appends a row as the protocol and binary COPY have it: a count, then lengths and values. */
@@ -72,28 +128,56 @@ public final class ColumnPrinter {
     }
   }
 
-  private void printPoint(byte[] ewkb, OutputBuffer output) {
-    if (binary) {
-      output.put(ewkb);
-    } else {
-      output.putHex(ewkb);
+  private void printNumber(long unscaled, OutputBuffer output) {
+    if (unscaled == Long.MIN_VALUE) {
+      output.put(BigDecimal.valueOf(unscaled, scale).toPlainString().getBytes(UTF_8));
+      return;
+    } else if (unscaled < 0) {
+      output.putByte('-');
+    }
+    long size = Math.abs(unscaled);
+    output.putDigits(scale == 0 ? size : size / DecimalVector.powerOfTen(scale), 1);
+    if (scale > 0) {
+      output.putByte('.');
+      output.putDigits(size % DecimalVector.powerOfTen(scale), scale);
     }
   }
 
-  private boolean printPlain(long value, OutputBuffer output) {
-    if (type.isInteger() && value >= 0) {
-      output.putDigits(value, 1);
-      return true;
+  private void printDate(long day, OutputBuffer output) {
+    if (day < FIRST_PLAIN_DAY || day > LAST_PLAIN_DAY) {
+      printObject(day, output);
+      return;
     }
-    if (type == Type.DATE && value >= FIRST_PLAIN_DAY && value <= LAST_PLAIN_DAY) {
-      LocalDate date = LocalDate.ofEpochDay(value);
-      output.putDigits(date.getYear(), 4);
-      output.putByte('-');
-      output.putDigits(date.getMonthValue(), 2);
-      output.putByte('-');
-      output.putDigits(date.getDayOfMonth(), 2);
-      return true;
+    LocalDate date = LocalDate.ofEpochDay(day);
+    output.putDigits(date.getYear(), 4);
+    output.putByte('-');
+    output.putDigits(date.getMonthValue(), 2);
+    output.putByte('-');
+    output.putDigits(date.getDayOfMonth(), 2);
+  }
+
+  private void printPacked(int entry, OutputBuffer output) {
+    int[] offsets = packed.entries().offsets();
+    if (form == Form.PACKED_AS_HEX) {
+      output.putHex(packed.entries().data(), offsets[entry], offsets[entry + 1]);
+    } else {
+      output.put(packed.entries().data(), offsets[entry], offsets[entry + 1]);
     }
-    return false;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void printObject(Object value, OutputBuffer output) {
+    if (value != previous) {
+      previousBytes =
+          binary || type.isSpatial()
+              ? BinaryFormat.write(type, value)
+              : TextFormat.print(type, value).getBytes(UTF_8);
+      previous = value;
+    }
+    if (!binary && type.isSpatial()) {
+      output.putHex(previousBytes, 0, previousBytes.length);
+    } else {
+      output.put(previousBytes);
+    }
   }
 }

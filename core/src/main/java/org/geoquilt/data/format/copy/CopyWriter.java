@@ -16,6 +16,7 @@ public final class CopyWriter {
   private final boolean header;
   private final boolean exact;
   private final boolean binary;
+  private final boolean inColumns;
   private final List<Column> columns;
   private final byte[] nullBytes;
   private final boolean[] forceQuote;
@@ -23,9 +24,13 @@ public final class CopyWriter {
   /** The bytes that make a value need quotes (CSV), or a backslash before them (text). */
   private final boolean[] special = new boolean[256];
 
+  /** Whether none of those is among the characters of a plain column. */
+  private final boolean plainIsSafe;
+
   public CopyWriter(CopyOptions options, List<Column> columns) {
     this.format = CopyFormat.of(options);
-    this.binary = options.isBinary();
+    this.binary = options.format() == CopyOptions.Format.BINARY;
+    this.inColumns = options.isColumns();
     this.header = options.header();
     this.exact = options.format() == CopyOptions.Format.BACKUP;
     this.columns = List.copyOf(columns);
@@ -35,13 +40,20 @@ public final class CopyWriter {
     (format.csv() ? "\n\r" + (char) format.quote() : CONTROLS + "\\")
         .chars()
         .forEach(character -> special[character] = true);
+    plainIsSafe = ColumnPrinter.PLAIN_CHARACTERS.chars().noneMatch(character -> special[character]);
   }
 
   public int columnCount() {
     return columns.size();
   }
 
+  /** Whether the client is told that the data is not text. */
   public boolean isBinary() {
+    return binary || inColumns;
+  }
+
+  /** Whether the data has PostgreSQL's binary signature and trailer. */
+  public boolean hasSignature() {
     return binary;
   }
 
@@ -99,18 +111,19 @@ public final class CopyWriter {
       }
       int start = output.size();
       printers[column].print(row, output);
-      if (format.csv() && (quoted[column] || needsQuotes(start, output))) {
+      boolean hasSpecial =
+          !(plainIsSafe && printers[column].isPlain()) && output.containsAny(start, special);
+      if (format.csv() && (hasSpecial || quoted[column] || readsAsMarker(start, output))) {
         quote(output.cut(start), output);
-      } else if (!format.csv() && output.containsAny(start, special)) {
+      } else if (hasSpecial) {
         escape(output.cut(start), output);
       }
     }
     output.putByte('\n');
   }
 
-  private boolean needsQuotes(int start, OutputBuffer output) {
-    return output.containsAny(start, special)
-        || output.endsWith(start, nullBytes)
+  private boolean readsAsMarker(int start, OutputBuffer output) {
+    return output.endsWith(start, nullBytes)
         || (columns.size() == 1 && output.endsWith(start, END_MARKER));
   }
 

@@ -5,7 +5,6 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.geoquilt.runtime.HeapGuard;
 
@@ -19,7 +18,11 @@ public final class OutputBuffer {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final byte[] HEX_DIGITS = "0123456789ABCDEF".getBytes(StandardCharsets.US_ASCII);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long EIGHT_DIGITS = 100_000_000;
+  private static final int COPIED_BYTES = 4 << 20;
 
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int size;
@@ -49,37 +52,95 @@ public final class OutputBuffer {
   }
 
   public void put(byte[] values) {
-    reserve(values.length);
-    System.arraycopy(values, 0, bytes, size, values.length);
-    size += values.length;
+    put(values, 0, values.length);
+  }
+
+  public void put(byte[] values, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(values, from, bytes, size, to - from);
+    size += to - from;
   }
 
   /** A number that is not negative, in decimal, padded with zeros to at least this width. */
   void putDigits(long value, int width) {
-    int digits = 1;
-    for (long limit = 10; digits < 19 && value >= limit; limit *= 10) {
-      digits++;
+    if (value >= EIGHT_DIGITS || width > Long.BYTES) {
+      putDigits(value / EIGHT_DIGITS, width - Long.BYTES);
+      putDigits(value % EIGHT_DIGITS, Long.BYTES);
+      return;
     }
-    digits = Math.max(digits, width);
-    reserve(digits);
-    long rest = value;
-    for (int at = size + digits - 1; at >= size; at--) {
-      bytes[at] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    }
-    size += digits;
+    long digits = eightDigits((int) value);
+    int zeros =
+        Math.min(Long.numberOfLeadingZeros(digits) / Byte.SIZE, Long.BYTES - Math.max(1, width));
+    reserve(Long.BYTES);
+    LONG.set(bytes, size, (digits | '0' * EACH_BYTE) << (Byte.SIZE * zeros));
+    size += Long.BYTES - zeros;
+  }
+
+  /**
+   * Returns a digit in each byte. Each step halves all groups of digits at once, by multiplying.
+   */
+  private static long eightDigits(int value) {
+    long fours = (long) (value / 10_000) << Integer.SIZE | value % 10_000;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7F_0000_007FL;
+    long twos = hundreds << Short.SIZE | fours - 100 * hundreds;
+    long tens = ((twos * 103) >>> 10) & 0xF_000F_000F_000FL;
+    return tens << Byte.SIZE | twos - 10 * tens;
   }
 
   /** Appends two hexadecimal digits for each byte, in upper case. */
-  void putHex(byte[] values) {
-    reserve(Math.multiplyExact(2, values.length));
+  void putHex(byte[] values, int from, int to) {
+    reserve(Math.addExact(Math.multiplyExact(2, to - from), Long.BYTES));
     byte[] target = bytes;
-    int at = size;
-    for (byte value : values) {
-      target[at++] = HEX_DIGITS[(value >> 4) & 15];
-      target[at++] = HEX_DIGITS[value & 15];
+    int end = size;
+    int at = from;
+    for (; at + Integer.BYTES <= to; at += Integer.BYTES, end += Long.BYTES) {
+      LONG.set(target, end, hex((int) INT.get(values, at)));
     }
-    size = at;
+    for (; at < to; at++, end += 2) {
+      LONG.set(target, end, hex(values[at] << 24));
+    }
+    size = end;
+  }
+
+  /** Appends a number as EWKB has it, or those bytes in hexadecimal. */
+  void putOrdinate(double value, boolean inHex) {
+    long bits = Long.reverseBytes(Double.doubleToRawLongBits(value));
+    reserve(2 * Long.BYTES);
+    LONG.set(bytes, size, inHex ? hex((int) (bits >> Integer.SIZE)) : bits);
+    LONG.set(bytes, size + Long.BYTES, hex((int) bits));
+    size += inHex ? 2 * Long.BYTES : Long.BYTES;
+  }
+
+  /** Returns the eight hexadecimal digits of four bytes. */
+  private static long hex(int word) {
+    long spread = Integer.toUnsignedLong(word);
+    spread = (spread | spread << Short.SIZE) & 0xFFFF_0000_FFFFL;
+    spread = (spread | spread << Byte.SIZE) & 0xFF_00FF_00FF_00FFL;
+    spread = (spread | spread << 4) & 0xF * EACH_BYTE;
+    long letters = (spread + 6 * EACH_BYTE) >> 4 & EACH_BYTE;
+    return spread + '0' * EACH_BYTE + letters * ('A' - '9' - 1);
+  }
+
+  /** Begins a message of PostgreSQL's protocol, and returns where it starts. */
+  public int beginMessage(char type) {
+    putByte(type);
+    putInt(0);
+    return size - Integer.BYTES - 1;
+  }
+
+  public void endMessage(int start) {
+    setInt(start + 1, size - start - 1);
+  }
+
+  /**
+   * Empties the buffer, and returns an array that starts with what it held. A huge one is not
+   * copied.
+   */
+  byte[] takeArray() {
+    byte[] taken = bytes.length > COPIED_BYTES ? bytes : Arrays.copyOf(bytes, size);
+    bytes = bytes.length > COPIED_BYTES ? new byte[INITIAL_BYTES] : bytes;
+    size = 0;
+    return taken;
   }
 
   /** Forgets what was put from this position on. */
@@ -120,10 +181,14 @@ public final class OutputBuffer {
 
   private void reserve(int count) {
     if (count > bytes.length - size) {
-      // Without some slack, the first byte after a huge value would double the array.
-      int capacity = Math.max(Math.toIntExact((long) size + count + count / 16), bytes.length * 2);
-      HeapGuard.require(capacity);
-      bytes = Arrays.copyOf(bytes, capacity);
+      grow(count);
     }
+  }
+
+  private void grow(int count) {
+    // Without some slack, the first byte after a huge value would double the array.
+    int capacity = Math.max(Math.toIntExact((long) size + count + count / 16), bytes.length * 2);
+    HeapGuard.require(capacity);
+    bytes = Arrays.copyOf(bytes, capacity);
   }
 }

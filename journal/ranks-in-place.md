@@ -1,0 +1,3 @@
+# A saved result is numbered where it lies
+
+`KeyRanking` describes the method.
