@@ -21,16 +21,23 @@ These are parts of a core, in 50 s of the first two minutes.
 | | before | now |
 |---|---|---|
 | utilisation | the tasks' CPU time | the time for which a core has a task, which is 1 whenever tasks always wait |
-| hot | above 1.1 times the mean, and 0.2 | above 1.15 times the mean, and 0.3, since that measure is larger and noisier |
-| the delay | 90 s | 15 s if all of a set's replicas have over four tasks waiting for each core, and it has 1.5 times the mean; otherwise 90 s |
+| hot | above 1.1 times the mean, and 0.2 | above 1.15 times the mean, and 0.55 |
+| the delay | 90 s | 30 s if all of a set's replicas have over four tasks waiting for each core, and it has 1.5 times the mean; otherwise 90 s |
 | a late or missing report | forgets all debts and traces | does so only the second time in a row |
 | the survey of 400 workers | every 10 s | every 4 s |
 | capacity | cores times speed | also times the CPU time that a task gets for each second on a core, within 1.5 of the median |
-| a plan during an overload | levels to 1.05 | levels to 1.2, and so copies less |
+| a plan | levels to 1.05 times the mean | levels to a utilisation of 0.55, but within 1.05 to 1.4 times the mean |
 | copies from an overloaded giver | rest two thirds of the time | do not rest |
 
 **Why two delays.** The 90 s keep one dear statement from moving a fifth of all rows. Such a statement has a task or two on a worker, and short queries pass it. A crowd means that many queries wait, and then each second of watching costs several of catching up.
 Analysts without think time always crowd some group, hence the 1.5 times the mean. The numbers are reasoned from that one run, and were not tuned.
+
+**Moves are dearer than the model said.** The run's two moves took 165 and 195 s, involved 60 and 93 workers, and left each taker with further segments that had no rollups. Another group was the hottest afterwards, for want of its rollups.
+The first version of this change, in 444c2d7e, moved after 15 s and from a utilisation of 0.3. A worker that derives its rollups is overloaded for about 20 s, so that would have chased such workers.
+Now only a group that makes tasks wait gives shards away, and only until it does not. So a cluster with time to spare may keep a busiest worker above 1.25 times the mean.
+
+That gentler plan uncovered an older fault. A spare is drawn to the busiest region, and could come to hold more of it than a mirror did. The layout was then read with the spare as a mirror, looked unmirrored, and was dropped in every round.
+Groups are now also read by who has the fewest peers, where only that reading fits.
 
 **The capacity is bounded** because an overloaded worker loses part of its core to its own queue. By the raw ratio the hot group looked four times the mean, where its share of busy time was two.
 
@@ -39,6 +46,14 @@ Analysts without think time always crowd some group, hence the 1.5 times the mea
 The [routing](routing-by-milliseconds.md) priced a further task by its worker's queue, and a worker that is half idle has none. So on 96 machines any region of over 5 ms could be cut in three.
 Yet half of a query's tasks were back in 25 ms and the last took far longer, as each worker pauses for 20 to 110 ms about once a second. A cut there buys nothing, and triples the messages and the chances of a pause.
 Each kind of plan now keeps a moving average of its slowest task's time beyond CPU time. No region is cut that costs less than half of that. On a quiet cluster that time is about a millisecond, and nothing changes.
+
+A rollup is kept for one range of rows, and a late load's segment spans its whole region, so each distinct cut needed rollups of its own. The cuts of a kind that has been measured now lie at sixths of a region, and a share is cut for 2, 3, 4, 6, 8 or 12 cores, and so on.
+
+## The queue belongs at the gateway
+
+On the same aged cluster, 40 analysts got 75 answers a second and 200 offered got 37. Four gateways had admitted 128 wide queries, which all waited for 4 s on one group's three mirrors.
+A task's CPU time there was about the same in both runs, so the loss is **not explained**; the two runs were minutes apart, with merges between them. But a deep queue has chosen its mirrors by old news, holds old snapshots, draws hedges, and cannot be refused at the door.
+A gateway now closes one of its 32 places for each wide query whose task waited over 0.5 s for its first turn, down to eight, and opens one for each other. So an overload looks to the workers like 32 analysts.
 
 ## The heap
 

@@ -81,13 +81,10 @@ public final class MeasuredWork {
         * Math.clamp(yieldOf(profile) / medianYield, 1 / MOST_YIELD, MOST_YIELD);
   }
 
-  /** Whether all replicas of some keys have been overloaded, so that every wide query waits. */
-  public boolean isUrgent(Layout layout) {
-    return layout.replicaSets().stream()
-        .anyMatch(
-            set ->
-                set.replicas().stream()
-                    .allMatch(worker -> profiles.get(worker).crowd() > WorkProfile.MOST_CROWD));
+  /** Returns how many times the mean work a region can have before its tasks wait notably. */
+  double headroom() {
+    return WorkProfile.EASY_UTILISATION
+        / profiles.values().stream().mapToDouble(WorkProfile::utilisation).average().orElseThrow();
   }
 
   /**

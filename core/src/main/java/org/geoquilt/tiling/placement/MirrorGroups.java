@@ -1,5 +1,7 @@
 package org.geoquilt.tiling.placement;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -8,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -72,13 +75,48 @@ final class MirrorGroups {
         });
   }
 
-  /** Whole sets of replicas first, and then pairs, such as an {@link UrgentRepair} leaves. */
+  /**
+   * A spare that has taken much of a hot region outweighs the mirror beside it. It still stands in
+   * for other groups too, and so is known by its many peers.
+   */
   private static List<List<String>> formerGroups(Layout current) {
     List<ReplicaSet> sets = new ArrayList<>(current.replicaSets());
     sets.sort(
         Comparator.comparingDouble(ReplicaSet::weight)
             .thenComparingInt(set -> current.countTouching(set.keys()))
             .reversed());
+    List<List<String>> heaviest = disjoint(sets);
+    if (areApart(heaviest, sets)) {
+      return heaviest;
+    }
+    SetMultimap<String, String> peers = HashMultimap.create();
+    sets.forEach(set -> set.replicas().forEach(name -> peers.putAll(name, set.replicas())));
+    sets.sort(
+        Comparator.comparingInt(
+            set -> set.replicas().stream().mapToInt(name -> peers.get(name).size()).sum()));
+    List<List<String>> closest = disjoint(sets);
+    return areApart(closest, sets) ? closest : heaviest;
+  }
+
+  /** Whether no set of replicas has mirrors of two whole groups. */
+  private static boolean areApart(List<List<String>> groups, List<ReplicaSet> sets) {
+    Map<String, List<String>> groupOf = new HashMap<>();
+    groups.stream()
+        .filter(group -> group.size() == Placement.REPLICAS)
+        .forEach(group -> group.forEach(mirror -> groupOf.put(mirror, group)));
+    return sets.stream()
+        .allMatch(
+            set ->
+                set.replicas().stream()
+                        .map(groupOf::get)
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .count()
+                    <= 1);
+  }
+
+  /** Whole sets of replicas first, and then pairs, such as an {@link UrgentRepair} leaves. */
+  private static List<List<String>> disjoint(List<ReplicaSet> sets) {
     List<List<String>> former = new ArrayList<>();
     Set<String> claimed = new HashSet<>();
     for (int mostClaimed = 0; mostClaimed <= 1; mostClaimed++) {

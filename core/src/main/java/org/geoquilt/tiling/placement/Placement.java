@@ -45,9 +45,9 @@ public final class Placement {
   private static final double MOST_LOAD_BY_WORK = 1.05;
 
   /**
-   * The same while a region is overloaded. The move then takes only what it must, and ends soon.
+   * The same where the workers have time to spare. A move costs its takers more than that gains.
    */
-  private static final double MOST_LOAD_IN_A_HURRY = 1.2;
+  private static final double MOST_LOAD_WITH_HEADROOM = 1.4;
 
   /** Shards move by measured work only if that takes this part off the greatest load. */
   private static final double LEAST_RELIEF = 0.04;
@@ -150,10 +150,7 @@ public final class Placement {
         placement
             .byWork(placement.cutter.lasting(tiles), work, Double.POSITIVE_INFINITY)
             .greatestLoad();
-    double mostLoad =
-        work.isUrgent(current)
-            ? Math.clamp((1 + before) / 2, MOST_LOAD_BY_WORK, MOST_LOAD_IN_A_HURRY)
-            : MOST_LOAD_BY_WORK;
+    double mostLoad = Math.clamp(work.headroom(), MOST_LOAD_BY_WORK, MOST_LOAD_WITH_HEADROOM);
     Candidate after =
         placement.amended(shards -> placement.byWork(shards, work, mostLoad), mostLoad);
     if (after.greatestLoad > (1 - LEAST_RELIEF) * before) {

@@ -35,6 +35,7 @@ final class MirrorAssignment {
   /** Some of a task's delay grows with its size, as when it waits for other workers. */
   private static final double PART_OF_DELAY = 0.5;
 
+  private static final int STEPS_OF_A_SET = 6;
   private static final int FITTING_ROUNDS = 8;
 
   /** A worker that could read some of the keys, with what it has been given so far. */
@@ -262,8 +263,23 @@ final class MirrorAssignment {
     }
   }
 
+  /** Workers keep totals for each range that a recurring plan asks for, so those must be few. */
+  private static List<Double> inSteps(List<Double> fractions) {
+    List<Double> rounded = new ArrayList<>();
+    double sum = 0;
+    long before = 0;
+    for (double fraction : fractions) {
+      sum += fraction;
+      long end = Math.round(sum * STEPS_OF_A_SET);
+      rounded.add((double) (end - before) / STEPS_OF_A_SET);
+      before = end;
+    }
+    return rounded;
+  }
+
   private void cut(Work work) {
-    List<Double> fractions = work.mirrors.stream().map(work::fractionFor).toList();
+    List<Double> exact = work.mirrors.stream().map(work::fractionFor).toList();
+    List<Double> fractions = work.isMeasured() ? inSteps(exact) : exact;
     List<KeyRanges> pieces = TileRuns.cut(layout, work.keys, fractions);
     for (int i = 0; i < pieces.size(); i++) {
       if (!pieces.get(i).isEmpty()) {

@@ -28,6 +28,9 @@ public record WorkProfile(
   /** A region has about 150 tiles, so this gives each several keys from each mirror. */
   public static final int MOST_KEYS = 1024;
 
+  /** Below this utilisation, a task seldom finds all three mirrors of its keys busy. */
+  public static final double EASY_UTILISATION = 0.55;
+
   /** With more tasks than this waiting for each core, a worker is overloaded. */
   public static final double MOST_CROWD = 4;
 

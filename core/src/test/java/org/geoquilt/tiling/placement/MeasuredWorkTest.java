@@ -90,11 +90,25 @@ class MeasuredWorkTest {
     Layout before = fresh(24);
     List<String> robbed = before.replicaSets().getFirst().replicas();
     SimulatedWork work = new SimulatedWork(ROWS, _ -> 1);
-    MeasuredWork measured = work.measure(before, random, worker -> robbed.contains(worker) ? 2 : 1);
+    MeasuredWork measured =
+        work.measure(before, random, 0.55, worker -> robbed.contains(worker) ? 2 : 1);
 
     Layout after = Placement.follow(before, ROWS, measured, hosts, 0);
 
     assertThat(work.loads(after).get(robbed.getFirst())).isBetween(0.6, 0.8);
+  }
+
+  @Test
+  void testWithTimeToSpareOnlyTheHottestRegionGivesAndLessMoves() {
+    Layout before = fresh(24);
+    SimulatedWork work = hotRegion(before, 2.5);
+
+    Layout busy = follow(before, work, 1);
+    Layout easy =
+        Placement.follow(before, ROWS, work.measure(before, random, 0.3, _ -> 1), hosts, 0);
+
+    assertThat(work.busiest(easy)).isBetween(1.2, 1.45);
+    assertThat(partCopied(before, easy)).isLessThan(0.75 * partCopied(before, busy));
   }
 
   /** One region is idle, so it would take nearly a region's rows more if it could. */

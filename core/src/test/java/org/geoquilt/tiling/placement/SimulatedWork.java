@@ -54,11 +54,17 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
    * Returns what the workers would report, with the chance of sampling and a twentieth of error.
    */
   public MeasuredWork measure(Layout layout, SplittableRandom random) {
-    return measure(layout, random, _ -> 1);
+    return measure(layout, random, 0.55, _ -> 1);
   }
 
-  /** The same, where a task holds its core for so many times its CPU time. */
-  MeasuredWork measure(Layout layout, SplittableRandom random, ToDoubleFunction<String> stretch) {
+  /**
+   * The same at some mean utilisation, where a task holds its core for so many times its CPU time.
+   */
+  MeasuredWork measure(
+      Layout layout,
+      SplittableRandom random,
+      double utilisation,
+      ToDoubleFunction<String> stretch) {
     Map<String, WorkProfile> profiles = new HashMap<>();
     Map<String, Double> loads = loads(layout);
     layout
@@ -69,7 +75,17 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
               Sample places = draw(within(new ReplicaSet(List.of(), keys, 0)), random);
               double calibration = random.nextDouble(0.95, 1.05) / speeds.applyAsDouble(worker);
               double busy = cpu * stretch.applyAsDouble(worker);
-              profiles.put(worker, new WorkProfile(100, cpu, busy, 0, 1, places, 1, calibration));
+              profiles.put(
+                  worker,
+                  new WorkProfile(
+                      100,
+                      100 * utilisation * cpu,
+                      100 * utilisation * busy,
+                      0,
+                      1,
+                      places,
+                      1,
+                      calibration));
             });
     return new MeasuredWork(profiles);
   }

@@ -157,6 +157,23 @@ class ReplicaSelectorTest {
   }
 
   @Test
+  void testRecurringPlansAreCutAtFewPlaces() {
+    Set<KeyRanges> pieces = new HashSet<>();
+    for (int speeds = 0; speeds < 27; speeds++) {
+      int[] slowness = {1 << (speeds % 3), 1 << (speeds / 3 % 3), 1 << (speeds / 9)};
+      Terms terms =
+          new Terms(
+              worker -> new ReplicaLoad(0, slowness[Integer.parseInt(worker.substring(1)) % 3], 0),
+              0,
+              _ -> 100);
+      Division division =
+          ReplicaSelector.divide(MIRRORED, KeyRanges.ALL, MIRRORED.workers(), Map.of(), terms);
+      pieces.add(division.shares().getOrDefault("w0", KeyRanges.NONE));
+    }
+    assertThat(pieces).hasSizeBetween(3, 6);
+  }
+
+  @Test
   void testAmongManyRegionsOnlyTheSlowOnesAreCut() {
     Set<String> city = Set.of("w3", "w4", "w5");
     ToDoubleFunction<String> skewed = worker -> city.contains(worker) ? 100 : 5;

@@ -31,9 +31,6 @@ final class HotRegions {
   /** Replicas run up a debt above this multiple of the mean utilisation. */
   private static final double MOST_LOAD = 1.15;
 
-  /** Below this utilisation, tasks seldom wait for each other. */
-  private static final double LEAST_UTILISATION = 0.3;
-
   /** In seconds of each core. It is about what a move costs its workers in copies and indexes. */
   private static final double PRICE = 8;
 
@@ -54,7 +51,7 @@ final class HotRegions {
   private static final double URGENT_LOAD = 1.5;
 
   /** A second counts so many times for such replicas if they are all overloaded. */
-  private static final double URGENCY = 6;
+  private static final double URGENCY = 3;
 
   private static final Duration LEAST_TRACED = Duration.ofSeconds(8);
 
@@ -125,7 +122,7 @@ final class HotRegions {
             profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
     double mean = utilisation(layout.workers());
-    double limit = Math.max(LEAST_UTILISATION, MOST_LOAD * mean);
+    double limit = Math.max(WorkProfile.EASY_UTILISATION, MOST_LOAD * mean);
     debts
         .keySet()
         .retainAll(

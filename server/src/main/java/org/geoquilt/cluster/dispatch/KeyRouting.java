@@ -129,6 +129,9 @@ final class KeyRouting {
       double weight = layout.replicaSets(share).stream().mapToDouble(ReplicaSet::weight).sum();
       count = Math.min(count, (int) (weight / LEAST_WEIGHT_FOR_A_CORE));
     }
+    // Workers keep totals for each range, so the counts are few: 2, 3, 4, 6, 8, 12 and so on.
+    int power = Integer.highestOneBit(count);
+    count &= power | power >> 1;
     return count <= 1
         ? List.of(share)
         : TileRuns.cut(layout, share, Collections.nCopies(count, 1.0)).stream()

@@ -7,6 +7,7 @@ package org.geoquilt.cluster.dispatch;
 public final class QueryProgress {
   private int tasks;
   private double done;
+  private long longestQueuedNanos;
 
   /** One task's part in it. */
   final class Share {
@@ -35,6 +36,15 @@ public final class QueryProgress {
   synchronized Share add() {
     tasks++;
     return new Share();
+  }
+
+  /** Hears how long a task that has ended waited for its first turn on its worker. */
+  public synchronized void noteQueued(long nanos) {
+    longestQueuedNanos = Math.max(longestQueuedNanos, nanos);
+  }
+
+  public synchronized long longestQueuedNanos() {
+    return longestQueuedNanos;
   }
 
   /** From 0 to 1. */

@@ -282,6 +282,7 @@ final class TaskAttempt implements AutoCloseable {
     lastReport = ending;
     recordEvent();
     scope.dispatcher().peers().heardFrom(worker, ending.load());
+    scope.progress().noteQueued(ending.queuedNanos());
     if (arrivals.get() <= 2 && call.bytesSent() + call.bytesReceived() < SMALL_CALL_BYTES) {
       scope.dispatcher().peers().noteTransit(worker, durationNanos() - ending.residenceNanos());
     }

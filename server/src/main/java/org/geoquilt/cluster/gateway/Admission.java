@@ -17,6 +17,9 @@ public final class Admission {
   /** Of one user's narrow queries, and as many of the wide ones. */
   static final int MOST_RUNNING = 128;
 
+  /** So many keep the three mirrors of the busiest region at work. */
+  static final int LEAST_WIDE_PLACES = 8;
+
   /** Places also come free as time passes or memory is given back, which nobody reports. */
   private static final long RECHECK = Duration.ofMillis(200).toNanos();
 
@@ -30,8 +33,9 @@ public final class Admission {
 
   Admission(int mostRunning, Ticker clock) {
     this.clock = clock;
-    narrowQueries = new AdmissionQueue(mostRunning, clock.read());
-    wideQueries = new AdmissionQueue(mostRunning, clock.read());
+    // A window reads one region, so its wait says nothing of the next one.
+    narrowQueries = new AdmissionQueue(mostRunning, AdmissionQueue.PLACES, clock.read());
+    wideQueries = new AdmissionQueue(mostRunning, LEAST_WIDE_PLACES, clock.read());
   }
 
   /**

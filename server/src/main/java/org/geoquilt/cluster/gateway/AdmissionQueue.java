@@ -15,14 +15,21 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
 /**
- * A concurrency limit with fair queueing and load shedding, for one kind of query. A free place
- * goes to the user who has the fewest queries running, and a user's own queries go in order of
- * arrival. {@link Admission} guards it, and gives it the time in nanoseconds.
+ * An adaptive concurrency limit with fair queueing and load shedding, for one kind of query. A free
+ * place goes to the user who has the fewest queries running, and a user's own queries go in order
+ * of arrival. {@link Admission} guards it, and gives it the time in nanoseconds.
  */
 final class AdmissionQueue {
 
   /** So many short queries keep the workers busy. More would only compete for their memory. */
   static final int PLACES = 32;
+
+  /**
+   * While queries' tasks wait this long on a worker, more queries would only lengthen its queue.
+   * They wait here instead, where they hold nothing, and later choose their mirrors by fresher
+   * news.
+   */
+  static final Duration LONG_QUEUE = Duration.ofMillis(500);
 
   /**
    * A query keeps its place while it waits for short tasks, however long their queues are, or a
@@ -58,15 +65,19 @@ final class AdmissionQueue {
           .thenComparingLong(user -> user.lastTurn);
 
   private final int mostOfOneUser;
+  private final int leastPlaces;
   private final Map<String, UserQueue> users = new HashMap<>();
 
   /** When each query that holds a place got it. */
   private final Map<GatewayScope, Long> places = new HashMap<>();
 
+  private int openPlaces = PLACES;
   private long turns;
   private long lastReview;
 
-  AdmissionQueue(int mostOfOneUser, long now) {
+  /** Long queues on the workers close places, down to so many. */
+  AdmissionQueue(int mostOfOneUser, int leastPlaces, long now) {
+    this.leastPlaces = leastPlaces;
     lastReview = now;
     this.mostOfOneUser = mostOfOneUser;
   }
@@ -104,7 +115,10 @@ final class AdmissionQueue {
 
   void remove(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
-    places.remove(query);
+    if (places.remove(query) != null) {
+      boolean waitedLong = query.progress().longestQueuedNanos() > LONG_QUEUE.toNanos();
+      openPlaces = Math.clamp(openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
+    }
     if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
       if (user.running.isEmpty() && user.queued.isEmpty()) {
         users.remove(query.principal().user());
@@ -140,7 +154,7 @@ final class AdmissionQueue {
   }
 
   private void freePlaces(long now) {
-    if (places.size() >= PLACES && now - lastReview >= REVIEW_PAUSE.toNanos()) {
+    if (places.size() >= openPlaces && now - lastReview >= REVIEW_PAUSE.toNanos()) {
       lastReview = now;
       places.entrySet().removeIf(place -> needsNoPlace(place.getKey(), now - place.getValue()));
     }
@@ -165,7 +179,7 @@ final class AdmissionQueue {
   private Optional<UserQueue> next() {
     return users.values().stream()
         .filter(user -> !user.queued.isEmpty())
-        .filter(user -> (places.size() < PLACES || user.running.isEmpty()) && hasRoom(user))
+        .filter(user -> (places.size() < openPlaces || user.running.isEmpty()) && hasRoom(user))
         .min(NEEDIEST_FIRST);
   }
 

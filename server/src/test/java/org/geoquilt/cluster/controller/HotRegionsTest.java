@@ -69,7 +69,7 @@ class HotRegionsTest {
     assertThat(regions.heat().actions()).containsOnlyKeys(hot);
     assertThat(run(0.9, 0.01, HOUR)).isBetween(20, 24);
     regions.begin(layout, layout);
-    assertThat(run(0.9, 0.01, HOUR)).as("a correction").isBetween(20, 30);
+    assertThat(run(0.9, 0.01, HOUR)).as("a correction").isBetween(40, 50);
   }
 
   @Test
@@ -77,8 +77,7 @@ class HotRegionsTest {
     run(0, 0, 60);
     crowd = 30;
 
-    assertThat(run(1, 0.3, HOUR)).isBetween(10, 20);
-    assertThat(regions.due(layout).orElseThrow().isUrgent(layout)).isTrue();
+    assertThat(run(1, 0.3, HOUR)).isBetween(26, 34);
   }
 
   @Test
@@ -86,7 +85,7 @@ class HotRegionsTest {
     crowd = 30;
     assertThat(run(1, 0.95, HOUR)).isEqualTo(HOUR);
     for (int stall = 0; stall < 20; stall++) {
-      assertThat(run(1, 0.3, 8) + run(0.3, 0.3, 60)).isEqualTo(68);
+      assertThat(run(1, 0.3, 20) + run(0.3, 0.3, 100)).isEqualTo(120);
     }
   }
 
@@ -109,7 +108,7 @@ class HotRegionsTest {
   @Test
   void testEvenOrIdleWorkersAndBurstsAreLeftAlone() {
     assertThat(run(0.9, 0.85, HOUR)).isEqualTo(HOUR);
-    assertThat(run(0.15, 0, HOUR)).isEqualTo(HOUR);
+    assertThat(run(0.5, 0, HOUR)).isEqualTo(HOUR);
     for (int burst = 0; burst < 20; burst++) {
       assertThat(run(1, 0, 40) + run(0, 0, 200)).isEqualTo(240);
     }

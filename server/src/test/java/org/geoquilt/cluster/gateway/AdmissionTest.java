@@ -96,6 +96,24 @@ class AdmissionTest {
   }
 
   @Test
+  void testLongQueuesOnWorkersClosePlacesAndShortOnesOpenThem()
+      throws ExecutionException, InterruptedException {
+    for (GatewayScope query : fillPlaces(Admission.MOST_RUNNING)) {
+      query.progress().noteQueued(2 * AdmissionQueue.LONG_QUEUE.toNanos());
+      query.leaveAdmission();
+    }
+    List<GatewayScope> few =
+        Stream.generate(() -> running("ann")).limit(Admission.LEAST_WIDE_PLACES).toList();
+    List<Future<?>> entries = List.of(queued(query("ann")), queued(query("ann")));
+
+    few.getFirst().leaveAdmission();
+
+    for (Future<?> entry : entries) {
+      entry.get();
+    }
+  }
+
+  @Test
   void testFreePlaceGoesToTheUserWithFewest() throws ExecutionException, InterruptedException {
     List<GatewayScope> ofAnn = fillPlaces(Admission.MOST_RUNNING);
     GatewayScope earlier = query("ann");
