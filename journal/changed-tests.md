@@ -533,3 +533,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `ParallelExportTest` | `query --files` no longer reads shards. So each query is now read four ways: in shards of a `SELECT` as before, in shards of a `COPY`, in files and whole. | It is stricter, since it also demands the order. The tests of shared snapshots and of chance read shards without writing files. |
 | `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `HiddenOrderTest` | `toFiles` takes one connection, and reports two tasks. The test of `shards-follow-hidden-places` is no longer expected to fail. | They are as strict. |
 | `SimulatedWork` and `HotRegionsTest` | The simulated workers report a mean utilisation of 0.55, since a plan now levels less where there is time to spare. A group at 0.5 now counts as idle, so one at 0.9 earns its second move after 40 to 50 s, and not 20 to 30. | Their other limits are the same. A new test covers the idler cluster. |
+| `MergeOrderWriterTest` | It reads a stretch of the order through a merged field, since the order no longer gives out its entries in bulk. | It is as strict, with the same limits on bytes, and has one more case. |

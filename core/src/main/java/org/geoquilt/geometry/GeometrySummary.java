@@ -85,6 +85,54 @@ public record GeometrySummary(
     };
   }
 
+  /**
+   * Of the rows [from, to). It is the merger of their summaries, but makes no objects for the many
+   * that are ordinary shapes of one SRID.
+   */
+  public static GeometrySummary of(Geometry[] geometries, Presence[] presences, int from, int to) {
+    GeometrySummary all = NONE;
+    int row = from;
+    for (; row < to && all.shapes <= FEW; row++) {
+      all = all.merge(of(geometries[row], presences[row]));
+    }
+    int srid = all.extents.size() == 1 ? all.srids().iterator().next() : OTHER_SRIDS;
+    Box extent = all.extent;
+    long shapes = 0;
+    double area = 0;
+    double bulge = 0;
+    double span = 0;
+    for (; row < to; row++) {
+      Box box = presences[row].box();
+      if (presences[row].form() != SpatialForm.ORDINARY
+          || geometries[row].getSRID() != srid
+          || WideShape.isWide(box, extent)) {
+        all = all.merge(of(geometries[row], presences[row]));
+        continue;
+      }
+      extent = extent.contains(box) ? extent : extent.union(box);
+      shapes++;
+      area += geometries[row].getArea();
+      bulge = Math.max(bulge, Geodesy.storedBulge(geometries[row], SpatialForm.ORDINARY));
+      span = Math.max(span, Math.nextUp(WideShape.spanOf(box)));
+    }
+    return shapes == 0
+        ? all
+        : all.merge(
+            new GeometrySummary(
+                extent,
+                0,
+                KeyRanges.NONE,
+                false,
+                shapes,
+                KeyRanges.ALL,
+                0,
+                area,
+                span,
+                bulge,
+                Map.of(srid, extent),
+                List.of()));
+  }
+
   /** Of the points that have these keys. */
   public static GeometrySummary ofPoints(Box extent, int srid, long... keys) {
     KeyRanges known =

@@ -29,6 +29,10 @@ public record WideShape(long homeKey, double span) {
         .toList();
   }
 
+  static boolean isWide(Box shape, Box extent) {
+    return spanOf(shape) >= LEAST_SHARE_OF_EXTENT * spanOf(extent);
+  }
+
   static double spanOf(Box box) {
     return Math.max(box.maxX() - box.minX(), box.maxY() - box.minY());
   }

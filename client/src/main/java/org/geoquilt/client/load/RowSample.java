@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.client.read.InputRow;
-import org.geoquilt.client.read.RowVisitor;
+import org.geoquilt.client.read.ParsedRows;
 import org.geoquilt.error.SqlException;
 
 /**
@@ -35,31 +36,55 @@ final class RowSample {
     this.read = read;
   }
 
+  /** Of so many rows, those that were drawn, each with a chance of one in {@code factor}. */
+  private record Drawn(int seen, long factor, List<String[]> rows) {}
+
   void read(InputFile file, RowFitter fitter) {
-    file.read(
-        new RowVisitor() {
+    ParallelRowReader.read(
+        file,
+        new ParallelRowReader.Stages<Drawn>() {
           @Override
           public void heading(Heading heading) {
             fitter.heading(heading);
           }
 
           @Override
-          public void row(InputRow row) {
-            seen++;
-            read.accept(1);
-            if (random.nextLong(factor) == 0) {
-              keep(row, fitter);
+          public Function<ParsedRows, Drawn> task() {
+            long known = factor;
+            SplittableRandom own = random.split();
+            return batch -> draw(batch.rows(), known, own, fitter);
+          }
+
+          @Override
+          public void accept(Drawn drawn) {
+            seen += drawn.seen;
+            read.accept(drawn.seen);
+            for (String[] row : drawn.rows) {
+              if (random.nextLong(factor / drawn.factor) == 0) {
+                keep(row);
+              }
             }
           }
         });
   }
 
-  private void keep(InputRow row, RowFitter fitter) {
-    try {
-      rows.add(fitter.fit(row));
-    } catch (SqlException _) {
-      return;
+  private static Drawn draw(
+      List<InputRow> batch, long factor, SplittableRandom random, RowFitter fitter) {
+    List<String[]> drawn = new ArrayList<>();
+    for (int row = 0; row < batch.size(); row++) {
+      try {
+        if (random.nextLong(factor) == 0) {
+          drawn.add(fitter.fit(batch.get(row)));
+        }
+      } catch (SqlException _) {
+        // It is reported when it is sent.
+      }
     }
+    return new Drawn(batch.size(), factor, drawn);
+  }
+
+  private void keep(String[] row) {
+    rows.add(row);
     bytes += bytes(rows.getLast());
     while (rows.size() > 2L * wanted || bytes > mostBytes) {
       factor *= 2;

@@ -8,8 +8,10 @@ import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.kll.KllDoublesSketch;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.Vector;
 
 /**
@@ -45,8 +47,14 @@ public final class StatisticsCollector {
   public void add(Batch batch) {
     int stride = Integer.highestOneBit(Math.clamp(rows / ROWS_A_STRIDE, 1, LONGEST_STRIDE));
     for (Sketches sketches : columns) {
-      Vector values = batch.column(sketches.column).flat();
-      sketches.count(values);
+      Vector values = batch.column(sketches.column);
+      if (values instanceof DictionaryVector(ObjectVector entries, int[] ids)
+          && entries.size() <= ids.length) {
+        sketches.count(entries, ids);
+      } else {
+        values = values.flat();
+        sketches.count(values);
+      }
       // One of each stride, at random, since a fixed one could fall in step with the values.
       for (int from = 0; from < batch.size(); from += stride) {
         int length = Math.min(stride, batch.size() - from);
@@ -91,6 +99,19 @@ public final class StatisticsCollector {
           count(SketchKeys.of(doubles.values()[row]));
         } else {
           count(SketchKeys.of(values.get(row)));
+        }
+      }
+    }
+
+    /** Counts each entry that is used once. */
+    void count(ObjectVector entries, int[] ids) {
+      boolean[] seen = new boolean[entries.size()];
+      for (int id : ids) {
+        if (id < 0 || entries.isNull(id)) {
+          nulls++;
+        } else if (!seen[id]) {
+          seen[id] = true;
+          count(SketchKeys.of(entries.get(id)));
         }
       }
     }

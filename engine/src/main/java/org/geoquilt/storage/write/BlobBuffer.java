@@ -67,7 +67,12 @@ final class BlobBuffer implements Blobs {
     point(row, entry);
   }
 
-  /** The same for a short string, whose array the caller may use again. */
+  /** Gives a row later than any before the value of an earlier one. */
+  void repeat(int row, int earlier) {
+    point(row, entryOfRow.getInt(earlier));
+  }
+
+  /** Sets a row to a short string, whose array the caller may use again. */
   void setCopy(int row, byte[] value) {
     point(row, addShort(value));
   }

@@ -1,6 +1,6 @@
 package org.geoquilt.storage.write;
 
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import org.geoquilt.storage.format.Numbers;
 
 /**
@@ -8,62 +8,59 @@ import org.geoquilt.storage.format.Numbers;
  * fetched a chunk at a time, since every field is written in one pass over them. For one thread.
  */
 final class MergeOrder {
-  /** Writes the entries [from, to) to an array, from this place on. */
-  interface Entries {
-    void copy(int from, int to, long[] entries, int at);
-  }
-
-  /** Stands for rows that are not known to be consecutive in one source. */
-  static final long MIXED = -1;
-
-  private static final int CHUNK = 256;
-
   final int rows;
-  final Entries entries;
-  private final IntToLongFunction firstIfConsecutive;
-  private final long[] chunk;
-  private int chunkFrom;
-  private int chunkTo;
+  private final IntFunction<MergeChunk> chunks;
+  private MergeChunk last;
+  private int lastNumber = -1;
 
-  MergeOrder(int rows, Entries entries) {
-    this(rows, entries, _ -> MIXED);
-  }
-
-  /** The function is {@link #firstIfConsecutive} for each {@link Numbers#CHUNK} of rows. */
-  MergeOrder(int rows, Entries entries, IntToLongFunction firstIfConsecutive) {
-    this.firstIfConsecutive = firstIfConsecutive;
+  /** The function gives the chunk of each {@link Numbers#CHUNK} rows, by its number. */
+  MergeOrder(int rows, IntFunction<MergeChunk> chunks) {
     this.rows = rows;
-    this.entries = entries;
-    chunk = new long[Math.min(rows, CHUNK)];
+    this.chunks = chunks;
   }
 
   /** All the rows of one source, as they are. */
   static MergeOrder identity(int rows) {
     return new MergeOrder(
         rows,
-        (from, to, entries, at) -> {
-          for (int row = from; row < to; row++) {
-            entries[at + row - from] = RowReferences.entry(0, row);
-          }
-        },
-        chunk -> RowReferences.entry(0, chunk * Numbers.CHUNK));
+        chunk ->
+            MergeChunk.consecutive(
+                RowReferences.entry(0, chunk * Numbers.CHUNK), sizeOf(chunk, rows)));
   }
 
-  /**
-   * Returns the first entry of the rows [from, to) if they are consecutive in one source, or MIXED.
-   */
-  long firstIfConsecutive(int from, int to) {
-    boolean inOneChunk = from < to && from / Numbers.CHUNK == (to - 1) / Numbers.CHUNK;
-    long first = inOneChunk ? firstIfConsecutive.applyAsLong(from / Numbers.CHUNK) : MIXED;
-    return first == MIXED ? MIXED : first + from % Numbers.CHUNK;
+  /** These rows of one source. */
+  static MergeOrder of(int[] rows) {
+    return new MergeOrder(
+        rows.length,
+        chunk -> {
+          long[] entries = new long[sizeOf(chunk, rows.length)];
+          for (int row = 0; row < entries.length; row++) {
+            entries[row] = RowReferences.entry(0, rows[chunk * Numbers.CHUNK + row]);
+          }
+          return MergeChunk.of(entries, entries.length);
+        });
+  }
+
+  static int sizeOf(int chunk, int rows) {
+    return Math.min(Numbers.CHUNK, rows - chunk * Numbers.CHUNK);
+  }
+
+  /** Returns the chunk that is just the rows [from, to), or null if there is none. */
+  MergeChunk chunkOf(int from, int to) {
+    boolean isWhole =
+        from < to && from % Numbers.CHUNK == 0 && to - from == sizeOf(from / Numbers.CHUNK, rows);
+    return isWhole ? chunk(from / Numbers.CHUNK) : null;
+  }
+
+  private MergeChunk chunk(int number) {
+    if (number != lastNumber) {
+      last = chunks.apply(number);
+      lastNumber = number;
+    }
+    return last;
   }
 
   long get(int row) {
-    if (row < chunkFrom || row >= chunkTo) {
-      chunkFrom = row;
-      chunkTo = row + Math.min(chunk.length, rows - row);
-      entries.copy(chunkFrom, chunkTo, chunk, 0);
-    }
-    return chunk[row - chunkFrom];
+    return chunk(row / Numbers.CHUNK).entry(row % Numbers.CHUNK);
   }
 }

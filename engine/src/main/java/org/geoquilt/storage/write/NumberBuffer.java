@@ -130,6 +130,19 @@ final class NumberBuffer implements Numbers {
     order = rows;
   }
 
+  /** Moves the numbers into their new order, which pays if they are read more than once. */
+  void settle() {
+    if (pages != null) {
+      long[][] moved = new long[Math.ceilDiv(size, PAGE)][];
+      for (int page = 0; page < moved.length; page++) {
+        moved[page] = new long[Math.min(PAGE, size - page * PAGE)];
+        copy(page * PAGE, page * PAGE + moved[page].length, moved[page], 0);
+      }
+      pages = moved;
+      order = null;
+    }
+  }
+
   long heapBytes() {
     return (long) Long.BYTES * capacity;
   }

@@ -1,7 +1,5 @@
 package org.geoquilt.storage.write;
 
-import java.util.Arrays;
-import java.util.DoubleSummaryStatistics;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeometrySummary;
@@ -51,11 +49,24 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
       }
     }
 
+    /** Adds what the rows that {@link #addTombstone} has counted show. */
+    void add(GeometrySummary ofRows) {
+      summary = summary.merge(ofRows);
+    }
+
     void add(PointColumn points, long[] keys) {
       addTombstones(keys);
-      DoubleSummaryStatistics x = Arrays.stream(points.x()).summaryStatistics();
-      DoubleSummaryStatistics y = Arrays.stream(points.y()).summaryStatistics();
-      Box extent = new Box(x.getMin(), y.getMin(), x.getMax(), y.getMax());
+      double minX = Double.POSITIVE_INFINITY;
+      double minY = Double.POSITIVE_INFINITY;
+      double maxX = Double.NEGATIVE_INFINITY;
+      double maxY = Double.NEGATIVE_INFINITY;
+      for (int row = 0; row < keys.length; row++) {
+        minX = Math.min(minX, points.x()[row]);
+        minY = Math.min(minY, points.y()[row]);
+        maxX = Math.max(maxX, points.x()[row]);
+        maxY = Math.max(maxY, points.y()[row]);
+      }
+      Box extent = new Box(minX, minY, maxX, maxY);
       summary = summary.merge(GeometrySummary.ofPoints(extent, points.srid(), keys));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongPredicate;
@@ -16,6 +17,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
@@ -39,6 +41,9 @@ public final class PartSorter implements AutoCloseable {
 
   /** More runs than this would have to be merged more than twice. */
   private static final int MAX_RUNS = 256;
+
+  /** The shapes of a batch are placed in so many slices, on spare cores. */
+  private static final int SLICES = 8;
 
   /** Learns of each row as it is added, to weigh it. Of a point it may get only the key. */
   public interface Observer {
@@ -103,13 +108,33 @@ public final class PartSorter implements AutoCloseable {
     Geometry[] shapes = new Geometry[rowIds.length];
     Arrays.setAll(shapes, row -> geometries == null ? null : (Geometry) geometries.get(row));
     Presence[] presences = new Presence[rowIds.length];
+    byte[][] stored = new byte[rowIds.length][];
+    int slice = Math.ceilDiv(rowIds.length, SLICES);
+    GeometrySummary[] summaries =
+        new GeometrySummary[Math.ceilDiv(rowIds.length, Math.max(1, slice))];
     SpareCores.forEach(
-        rowIds.length, row -> presences[row] = presence(shapes[row], rowIds[row], onGlobe));
+        summaries.length,
+        number -> {
+          int from = number * slice;
+          int to = Math.min(from + slice, rowIds.length);
+          boolean hasPoints = false;
+          for (int row = from; row < to; row++) {
+            presences[row] = presence(shapes[row], rowIds[row], onGlobe);
+            stored[row] = RowBuffer.storedShape(presences[row], shapes[row]);
+            hasPoints |= presences[row].form().code() <= SpatialForm.POINT.code();
+          }
+          summaries[number] = hasPoints ? null : GeometrySummary.of(shapes, presences, from, to);
+        });
     for (int row = 0; row < rowIds.length; row++) {
-      buffer.addRow(rowIds[row], presences[row], shapes[row]);
-      facts.add(shapes[row], presences[row]);
+      buffer.addRow(rowIds[row], presences[row], shapes[row], stored[row]);
+      if (summaries[row / slice] == null) {
+        facts.add(shapes[row], presences[row]);
+      } else {
+        facts.addTombstone(presences[row]);
+      }
       observer.added(shapes[row], presences[row]);
     }
+    Arrays.stream(summaries).filter(Objects::nonNull).forEach(facts::add);
   }
 
   /**

@@ -24,8 +24,10 @@ import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
@@ -61,8 +63,26 @@ final class RowBuffer {
     Arrays.setAll(blobs, _ -> new BlobBuffer());
   }
 
+  /** Returns the bytes that a row keeps of its geometry, or null if it needs none. */
+  static byte[] storedShape(Presence presence, Geometry geometry) {
+    if (geometry == null
+        || (presence.form() == SpatialForm.POINT && Dimensions.of(geometry) == Dimensions.XY)) {
+      return null;
+    }
+    byte[] ewkb = Ewkb.write(geometry);
+    if (presence.unsuited()) {
+      EdgeChains.markUnsuited(ewkb);
+    }
+    return ewkb;
+  }
+
   /** Starts a row. The geometry is null if there is none, or none is to be kept. */
   void addRow(long rowId, Presence presence, Geometry geometry) {
+    addRow(rowId, presence, geometry, storedShape(presence, geometry));
+  }
+
+  /** Does the same, given the row's {@link #storedShape}. */
+  void addRow(long rowId, Presence presence, Geometry geometry, byte[] shape) {
     boolean placeless = presence.form() == SpatialForm.PLACELESS;
     Box box = presence.box();
     if (onlyPoints && presence.form().code() > SpatialForm.POINT.code()) {
@@ -81,13 +101,9 @@ final class RowBuffer {
       numbers[SRID].skip();
     } else {
       numbers[SRID].add(geometry.getSRID());
-      if (presence.form() != SpatialForm.POINT || Dimensions.of(geometry) != Dimensions.XY) {
-        byte[] ewkb = Ewkb.write(geometry);
-        if (presence.unsuited()) {
-          EdgeChains.markUnsuited(ewkb);
-        }
-        blobs[SHAPE].set(rows, ewkb);
-      }
+    }
+    if (shape != null) {
+      blobs[SHAPE].set(rows, shape);
     }
     if (presence.form() == SpatialForm.GIANT) {
       blobs[FRAGMENTS].set(rows, FragmentCodec.encode(presence.fragments()));
@@ -139,6 +155,10 @@ final class RowBuffer {
       PointColumn points = spatial ? PointColumn.of(batch.column(column)) : null;
       if (points != null) {
         addColumn(column, points);
+      } else if (batch.column(column) instanceof DictionaryVector(ObjectVector entries, int[] ids)
+          && schema.types().get(column).isString()
+          && entries.size() <= ids.length) {
+        addColumn(column, entries, ids);
       } else {
         addColumn(column, batch.column(column).flat());
       }
@@ -155,6 +175,26 @@ final class RowBuffer {
       coordinates.putDouble(ewkb.length - 2 * Double.BYTES, points.x()[row]);
       coordinates.putDouble(ewkb.length - Double.BYTES, points.y()[row]);
       blobs[SegmentFields.objects(column)].setCopy(rows - count + row, ewkb);
+    }
+  }
+
+  /** Each entry is looked at once, however many rows have it. */
+  private void addColumn(int column, ObjectVector entries, int[] ids) {
+    BlobBuffer values = blobs[SegmentFields.objects(column)];
+    int[] firstRows = new int[entries.size()];
+    Arrays.fill(firstRows, -1);
+    for (int row = rows - ids.length, at = 0; at < ids.length; row++, at++) {
+      int id = ids[at];
+      boolean isNull = id < 0 || entries.isNull(id);
+      numbers[SegmentFields.nulls(column)].add(isNull ? 1 : 0);
+      if (isNull) {
+        numbers[SegmentFields.values(column)].skip();
+      } else if (firstRows[id] >= 0) {
+        values.repeat(row, firstRows[id]);
+      } else {
+        values.set(row, schema.types().get(column), entries.get(id));
+        firstRows[id] = row;
+      }
     }
   }
 
@@ -200,6 +240,8 @@ final class RowBuffer {
   void writeSorted(PartIdentity part, OutputStream out, Runnable pause) throws IOException {
     int[] sorted = KeyOrder.of(numbers[HOME_KEY].toArray(), numbers[ROW_ID].toArray());
     Arrays.stream(numbers).forEach(field -> field.reorder(sorted));
+    // The corners are read again for the bounds of the runs.
+    Arrays.stream(numbers, MIN_X, MAX_Y + 1).forEach(NumberBuffer::settle);
     Arrays.stream(blobs).forEach(field -> field.reorder(sorted));
     List<SegmentFields> source = List.of(new SegmentFields(List.of(numbers), List.of(blobs)));
     RowReferences selection = new RowReferences(source, MergeOrder.identity(rows), Map.of());

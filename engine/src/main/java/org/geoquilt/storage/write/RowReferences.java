@@ -5,7 +5,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.geoquilt.storage.format.Blobs;
 import org.geoquilt.storage.format.Numbers;
 import org.geoquilt.storage.format.SegmentFields;
@@ -18,8 +17,6 @@ import org.geoquilt.storage.format.SegmentFields;
  */
 record RowReferences(
     List<SegmentFields> sources, MergeOrder order, Map<Integer, LongList> otherCopies) {
-
-  private static final long MOST_ROWS_READ_FOR_EACH = 4;
 
   static long entry(int source, int row) {
     return (long) source << Integer.SIZE | row;
@@ -57,111 +54,17 @@ record RowReferences(
 
       @Override
       public void copy(int from, int to, long[] values, int at) {
-        long first = order.firstIfConsecutive(from, to);
-        if (first != MergeOrder.MIXED) {
-          bySource[(int) (first >>> Integer.SIZE)].copy(
-              (int) first, (int) first + to - from, values, at);
-          return;
+        for (int first = from, end; first < to; first = end) {
+          end = first + Math.min(to - first, Numbers.CHUNK - first % Numbers.CHUNK);
+          MergeChunk chunk = order.chunkOf(first, end);
+          if (chunk != null) {
+            chunk.gather(bySource, values, at + first - from);
+          } else {
+            Numbers.super.copy(first, end, values, at + first - from);
+          }
         }
-        order.entries.copy(from, to, values, at);
-        resolve(bySource, values, at, at + to - from);
       }
     };
-  }
-
-  /**
-   * Replaces entries by their numbers. Those of one source ascend, mostly without a gap, so each
-   * source is read in one piece unless that would be wasteful.
-   */
-  private static void resolve(Numbers[] bySource, long[] entries, int from, int to) {
-    if (from == to) {
-      return;
-    }
-    Spans spans = Spans.of(bySource.length, entries, from, to);
-    int[] firsts = spans.firsts;
-    int[] ends = spans.ends;
-
-    long spanned = spans.rows();
-    if (spanned > MOST_ROWS_READ_FOR_EACH * (to - from)) {
-      for (int i = from; i < to; i++) {
-        entries[i] = bySource[(int) (entries[i] >>> Integer.SIZE)].get((int) entries[i]);
-      }
-      return;
-    }
-    long[] read = new long[(int) spanned];
-    int[] shifts = new int[bySource.length];
-    for (int source = 0, at = 0; source < bySource.length; source++) {
-      bySource[source].copy(firsts[source], ends[source], read, at);
-      shifts[source] = at - firsts[source];
-      at += ends[source] - firsts[source];
-    }
-    pick(read, shifts, entries, from, to);
-  }
-
-  /** For each source, the least span of its rows that holds all of some entries. */
-  private static final class Spans {
-    final int[] firsts;
-    final int[] ends;
-
-    private Spans(int sources) {
-      firsts = new int[sources];
-      ends = new int[sources];
-    }
-
-    /** It looks from either end, only until it has met every source. */
-    static Spans of(int sources, long[] entries, int from, int to) {
-      Spans spans = new Spans(sources);
-      int present = 0;
-      for (int i = to - 1; i >= from && present < sources; i--) {
-        int source = (int) (entries[i] >>> Integer.SIZE);
-        if (spans.ends[source] == 0) {
-          spans.ends[source] = (int) entries[i] + 1;
-          spans.firsts[source] = -1;
-          present++;
-        }
-      }
-      for (int i = from; present > 0; i++) {
-        int source = (int) (entries[i] >>> Integer.SIZE);
-        if (spans.firsts[source] < 0) {
-          spans.firsts[source] = (int) entries[i];
-          present--;
-        }
-      }
-      return spans;
-    }
-
-    long rows() {
-      return IntStream.range(0, ends.length)
-          .mapToLong(source -> ends[source] - firsts[source])
-          .sum();
-    }
-  }
-
-  /** Reads each source's strings in one piece, and interleaves them. No source may have a gap. */
-  private static byte[] interleave(Blobs[] bySource, Spans spans, long[] entries, int length) {
-    long[][] lengths = new long[bySource.length][];
-    byte[][] pieces = new byte[bySource.length][];
-    for (int source = 0; source < bySource.length; source++) {
-      int first = spans.firsts[source];
-      int end = spans.ends[source];
-      if (first < end) {
-        lengths[source] = new long[end - first];
-        bySource[source].copyLengths(first, end, lengths[source], 0);
-        pieces[source] =
-            bySource[source].concatenate(first, end, (int) Arrays.stream(lengths[source]).sum());
-      }
-    }
-    byte[] bytes = new byte[length];
-    int[] taken = new int[bySource.length];
-    int at = 0;
-    for (long entry : entries) {
-      int source = (int) (entry >>> Integer.SIZE);
-      int own = (int) lengths[source][(int) entry - spans.firsts[source]];
-      System.arraycopy(pieces[source], taken[source], bytes, at, own);
-      taken[source] += own;
-      at += own;
-    }
-    return bytes;
   }
 
   private static Numbers lengthsOf(Blobs values) {
@@ -190,12 +93,6 @@ record RowReferences(
         }
       }
     };
-  }
-
-  private static void pick(long[] read, int[] shifts, long[] entries, int from, int to) {
-    for (int i = from; i < to; i++) {
-      entries[i] = read[shifts[(int) (entries[i] >>> Integer.SIZE)] + (int) entries[i]];
-    }
   }
 
   /** What the other sources have of the giant in this row. */
@@ -229,12 +126,9 @@ record RowReferences(
 
       @Override
       public byte[] concatenate(int from, int to, int length) {
-        long[] entries = new long[to - from];
-        order.entries.copy(from, to, entries, 0);
-        Spans spans = Spans.of(bySource.length, entries, 0, entries.length);
-        return spans.rows() == entries.length
-            ? interleave(bySource, spans, entries, length)
-            : Blobs.super.concatenate(from, to, length);
+        MergeChunk chunk = order.chunkOf(from, to);
+        byte[] bytes = chunk == null ? null : chunk.concatenate(bySource, length);
+        return bytes != null ? bytes : Blobs.super.concatenate(from, to, length);
       }
 
       @Override

@@ -32,14 +32,7 @@ public record SegmentExcerpt(SegmentFile segment, long bytes) {
 
   /** Copies the rows, which ascend. It reads no others. */
   public static SegmentExcerpt of(SegmentFile source, int[] rows) {
-    MergeOrder order =
-        new MergeOrder(
-            rows.length,
-            (from, to, entries, at) -> {
-              for (int row = from; row < to; row++) {
-                entries[at + row - from] = RowReferences.entry(0, rows[row]);
-              }
-            });
+    MergeOrder order = MergeOrder.of(rows);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try {
       SegmentWriter.write(

@@ -107,7 +107,7 @@ public final class SegmentMender implements AutoCloseable {
   }
 
   private DamagedCopy open(SegmentFile file) {
-    Supplier<Optional<MergeOrder>> inferred = Suppliers.memoize(() -> inferIds(file));
+    Supplier<Optional<SpilledLongs>> inferred = Suppliers.memoize(() -> inferIds(file));
     Supplier<RowAlignment> aligned = Suppliers.memoize(() -> new RowAlignment(withReplicas(file)));
     return new DamagedCopy(
         file,
@@ -150,19 +150,19 @@ public final class SegmentMender implements AutoCloseable {
   private void write(KeyRanges keys, BlockOutput out) throws IOException {
     try (ScratchFile file = new ScratchFile(scratch);
         Arena frames = Arena.ofConfined()) {
-      MergeOrder chosen = select(keys, new SpillStream(file), frames);
+      SpilledLongs chosen = select(keys, new SpillStream(file), frames);
       SegmentFields fields = rows.fields(keys, at -> (int) chosen.get(at));
       SegmentWriter.write(
           own.file.identity(),
           own.file.schema(),
           keys,
-          new RowReferences(List.of(fields), MergeOrder.identity(chosen.rows), Map.of()),
+          new RowReferences(List.of(fields), MergeOrder.identity(chosen.size), Map.of()),
           out);
     }
   }
 
   /** The numbers of the rows that are present at the keys. */
-  private MergeOrder select(KeyRanges keys, SpillStream numbers, Arena frames) {
+  private SpilledLongs select(KeyRanges keys, SpillStream numbers, Arena frames) {
     SegmentFields all = rows.fields(keys, row -> row);
     boolean every = keys.contains(own.file.coverage());
     for (int run = 0; run < own.runs(); run++) {
@@ -174,7 +174,7 @@ public final class SegmentMender implements AutoCloseable {
         }
       }
     }
-    return finish(numbers, frames);
+    return new SpilledLongs(numbers, frames);
   }
 
   /** Asks the run's bounds first, so that a value which is lost spoils only the keys near it. */
@@ -217,7 +217,7 @@ public final class SegmentMender implements AutoCloseable {
   }
 
   /** A k-way merge of the rows that any file shows to be in this one. */
-  private Optional<MergeOrder> inferIds(SegmentFile target) {
+  private Optional<SpilledLongs> inferIds(SegmentFile target) {
     Queue<Sighting> next =
         new PriorityQueue<>(
             Comparator.comparingLong(Sighting::homeKey).thenComparingLong(Sighting::rowId));
@@ -232,7 +232,7 @@ public final class SegmentMender implements AutoCloseable {
       last = seen;
       firstSighting(seen.file, seen.row + 1, target).ifPresent(next::add);
     }
-    return Optional.of(finish(ids, arena)).filter(all -> all.rows == target.rows());
+    return Optional.of(new SpilledLongs(ids, arena)).filter(all -> all.size == target.rows());
   }
 
   private static Optional<Sighting> firstSighting(SegmentFile file, int from, SegmentFile target) {
@@ -246,12 +246,6 @@ public final class SegmentMender implements AutoCloseable {
                   _ -> tryRead(() -> new Sighting(file.homeKey(row), file.rowId(row), file, row)));
     }
     return first;
-  }
-
-  private static MergeOrder finish(SpillStream longs, Arena frames) {
-    longs.finish();
-    return new MergeOrder(
-        Math.toIntExact(longs.size() / Long.BYTES), longs.reader(frames, 1)::copyLongs);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package org.geoquilt.storage.write;
 
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,13 +48,11 @@ public final class SegmentMerger {
 
   private final List<Source> sources;
   private final PresentRows[] cursors;
-
-  /** The home key at each cursor that is in the queue. */
-  private final long[] keys;
+  private final IntPredicate[] takes;
 
   private final int firstTombstones;
   private final Selection selection;
-  private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
+  private final Tournament queue;
   private final Map<Integer, LongList> otherCopies = new HashMap<>();
   private long seenRows;
 
@@ -67,12 +65,10 @@ public final class SegmentMerger {
         sources.stream()
             .map(source -> new PresentRows(source.file(), source.keys()))
             .toArray(PresentRows[]::new);
-    keys = new long[cursors.length];
-    for (int source = 0; source < cursors.length; source++) {
-      if (advance(source)) {
-        enqueue(source);
-      }
-    }
+    takes = sources.stream().map(Source::takes).toArray(IntPredicate[]::new);
+    long[] keys = new long[cursors.length];
+    Arrays.setAll(keys, this::nextKey);
+    queue = new Tournament(keys, this::compareIds);
   }
 
   /**
@@ -140,7 +136,7 @@ public final class SegmentMerger {
     int wins = 0;
     while (!queue.isEmpty()) {
       countRow(pause);
-      int source = queue.firstInt();
+      int source = queue.first();
       wins = source == leader ? wins + 1 : 0;
       leader = source;
       if (wins == WINS_BEFORE_GALLOPING && source < firstTombstones) {
@@ -155,12 +151,12 @@ public final class SegmentMerger {
       advanceFirst();
       Source ofTombstone = null;
       int tombstone = 0;
-      while (!queue.isEmpty() && cursors[queue.firstInt()].rowId() == rowId) {
-        if (queue.firstInt() < firstTombstones) {
-          entry = joinCopy(entry, queue.firstInt(), selected);
+      while (!queue.isEmpty() && cursors[queue.first()].rowId() == rowId) {
+        if (queue.first() < firstTombstones) {
+          entry = joinCopy(entry, queue.first(), selected);
         } else {
-          ofTombstone = sources.get(queue.firstInt());
-          tombstone = cursors[queue.firstInt()].row();
+          ofTombstone = sources.get(queue.first());
+          tombstone = cursors[queue.first()].row();
         }
         advanceFirst();
       }
@@ -181,25 +177,21 @@ public final class SegmentMerger {
    * keys. No copy or tombstone can name one of them, since it would have the same key.
    */
   private void gallop(int source, MergeOrderWriter order, Runnable pause) {
-    queue.dequeueInt();
     PresentRows cursor = cursors[source];
     SegmentFile file = cursor.segment();
-    int end = queue.isEmpty() ? file.rows() : file.firstRowFrom(keys[queue.firstInt()]);
+    long limit = queue.secondKey();
+    int end = limit == Tournament.ENDED ? file.rows() : file.firstRowFrom(limit);
     while (cursor.row() < end) {
       countRow(pause);
       if (selection.keeps(sources.get(source), cursor.row(), null, 0)) {
         order.add(RowReferences.entry(source, cursor.row()));
       }
       if (!advance(source)) {
+        queue.replaceFirst(Tournament.ENDED);
         return;
       }
     }
-    enqueue(source);
-  }
-
-  private void enqueue(int source) {
-    keys[source] = cursors[source].homeKey();
-    queue.enqueue(source);
+    queue.replaceFirst(cursor.homeKey());
   }
 
   private void countRow(Runnable pause) {
@@ -221,30 +213,23 @@ public final class SegmentMerger {
   }
 
   private boolean advance(int source) {
-    IntPredicate takes = sources.get(source).takes();
     while (cursors[source].advance()) {
-      if (takes.test(cursors[source].row())) {
+      if (takes[source].test(cursors[source].row())) {
         return true;
       }
     }
     return false;
   }
 
-  private void advanceFirst() {
-    int source = queue.firstInt();
-    if (advance(source)) {
-      keys[source] = cursors[source].homeKey();
-      queue.changed();
-    } else {
-      queue.dequeueInt();
-    }
+  private long nextKey(int source) {
+    return advance(source) ? cursors[source].homeKey() : Tournament.ENDED;
   }
 
-  private int compare(int left, int right) {
-    int byKey = Long.compare(keys[left], keys[right]);
-    if (byKey != 0) {
-      return byKey;
-    }
+  private void advanceFirst() {
+    queue.replaceFirst(nextKey(queue.first()));
+  }
+
+  private int compareIds(int left, int right) {
     // Of equal ids, the rows come before the tombstones.
     int byId = Long.compare(cursors[left].rowId(), cursors[right].rowId());
     return byId != 0 ? byId : Integer.compare(left, right);

@@ -133,16 +133,22 @@ final class SegmentWriter {
 
   /** Of rows whose corners are given as the bits of x, y, and perhaps another x and y. */
   private static Envelope around(long[][] sides, int from, int to) {
-    Envelope box = new Envelope();
+    double minX = Double.POSITIVE_INFINITY;
+    double minY = Double.POSITIVE_INFINITY;
+    double maxX = Double.NEGATIVE_INFINITY;
+    double maxY = Double.NEGATIVE_INFINITY;
+    // The NaN of a placeless row fails every comparison.
     for (int corner = 0; corner < sides.length; corner += 2) {
       for (int row = from; row < to; row++) {
         double x = Double.longBitsToDouble(sides[corner][row]);
-        if (!Double.isNaN(x)) {
-          box.expandToInclude(x, Double.longBitsToDouble(sides[corner + 1][row]));
-        }
+        double y = Double.longBitsToDouble(sides[corner + 1][row]);
+        minX = x < minX ? x : minX;
+        minY = y < minY ? y : minY;
+        maxX = x > maxX ? x : maxX;
+        maxY = y > maxY ? y : maxY;
       }
     }
-    return box;
+    return minX > maxX ? new Envelope() : new Envelope(minX, maxX, minY, maxY);
   }
 
   private void writeRoundedOutwards(Envelope box) throws IOException {

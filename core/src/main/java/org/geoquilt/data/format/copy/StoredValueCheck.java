@@ -84,7 +84,7 @@ public final class StoredValueCheck {
   /** Whether it has an invalid polygon. Such a shape is stored as given, and the user is told. */
   public static boolean hasInvalidPolygon(Geometry geometry) {
     return geometry instanceof Polygonal
-        ? !geometry.isValid()
+        ? !StarShapes.isSurelyValid(geometry) && !geometry.isValid()
         : geometry instanceof GeometryCollection
             && IntStream.range(0, geometry.getNumGeometries())
                 .anyMatch(part -> hasInvalidPolygon(geometry.getGeometryN(part)));
