@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -83,6 +84,29 @@ public final class SpareCores implements Executor {
     }
     loop.run();
     await(all);
+  }
+
+  /**
+   * Does two things, the second on a spare core if one takes it up before the first is done.
+   * Neither runs any longer when this returns or throws, so each may change what is its own.
+   */
+  public static void both(Runnable first, Runnable second) {
+    FutureTask<Void> other = new FutureTask<>(second, null);
+    if (CURRENT.isBound() && CURRENT.get().isBulk) {
+      CURRENT.get().tryFork(other);
+    }
+    try {
+      first.run();
+    } finally {
+      // A task runs only once, on the thread that comes first.
+      other.run();
+      try {
+        Uninterruptibles.getUninterruptibly(other);
+      } catch (ExecutionException _) {
+        // It is thrown below, unless the first has failed too.
+      }
+    }
+    await(other);
   }
 
   /** Waits for forked work, and passes this thread's {@link Checkpoint} meanwhile. */

@@ -146,19 +146,23 @@ public final class Atlas {
   public void writeCsv(AtlasTable table, Ids ids, OutputStream out, LongConsumer progress)
       throws IOException {
     out.write((table.header() + "\n").getBytes(US_ASCII));
-    StringBuilder lines = new StringBuilder();
     for (long first = ids.first; first < ids.end; first += IDS_PER_WRITE * ids.step) {
       long count = Math.min(IDS_PER_WRITE * ids.step, ids.end - first);
-      lines.setLength(0);
-      for (long id = first; id < first + count; id += ids.step) {
-        AtlasRow row = row(table, id);
-        if (row != null) {
-          lines.append(row.csv()).append('\n');
-        }
-      }
-      out.write(lines.toString().getBytes(US_ASCII));
+      out.write(lines(table, new Ids(first, first + count, ids.step)));
       progress.accept(count);
     }
+  }
+
+  /** Returns the rows of a few ids as CSV, without a header. */
+  public byte[] lines(AtlasTable table, Ids ids) {
+    StringBuilder lines = new StringBuilder();
+    for (long id = ids.first; id < ids.end; id += ids.step) {
+      AtlasRow row = row(table, id);
+      if (row != null) {
+        lines.append(row.csv()).append('\n');
+      }
+    }
+    return lines.toString().getBytes(US_ASCII);
   }
 
   /** The row with this id, or null. */

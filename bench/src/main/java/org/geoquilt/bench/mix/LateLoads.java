@@ -1,6 +1,13 @@
 package org.geoquilt.bench.mix;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.geoquilt.bench.atlas.Atlas;
@@ -13,6 +20,8 @@ import org.geoquilt.bench.atlas.AtlasTable;
  */
 public record LateLoads(Atlas atlas) {
   private static final int PARTS = 1000;
+  private static final int IDS_IN_PIECE = 4096;
+  private static final int PIECES_AHEAD = 8;
   private static final Pattern GROWING_TABLE = Pattern.compile("(FROM|JOIN) (sightings|burns) ");
 
   /** How many of these loads a server has had, counting its first rows as 2,000 of them. */
@@ -38,9 +47,33 @@ public record LateLoads(Atlas atlas) {
     return atlas.ids(table(made), made / 2, PARTS);
   }
 
-  /** Makes the load that follows so many others. */
-  void makeNext(BenchClient client, int made) throws SQLException {
-    client.copy(atlas, table(made), made / 2, PARTS, _ -> {});
+  /**
+   * Makes the load that follows so many others, as one COPY of CSV. One thread would take longer to
+   * make its text than the server takes to store it, so several make it as it is sent.
+   *
+   * @return when its last row was sent, on the scale of {@link System#nanoTime}
+   */
+  long makeNext(BenchClient client, int made) throws SQLException {
+    long[] sent = new long[1];
+    client.copy(
+        table(made).sqlName(),
+        out -> {
+          writeCsv(table(made), ids(made), out);
+          sent[0] = System.nanoTime();
+        });
+    return sent[0];
+  }
+
+  private void writeCsv(AtlasTable table, Atlas.Ids ids, OutputStream out) throws IOException {
+    out.write((table.header() + "\n").getBytes(US_ASCII));
+    Queue<CompletableFuture<byte[]>> pieces = new ArrayDeque<>();
+    for (long first = ids.first(); first < ids.end() || !pieces.isEmpty(); ) {
+      for (; first < ids.end() && pieces.size() < PIECES_AHEAD; first += IDS_IN_PIECE) {
+        Atlas.Ids some = new Atlas.Ids(first, Math.min(ids.end(), first + IDS_IN_PIECE), 1);
+        pieces.add(CompletableFuture.supplyAsync(() -> atlas.lines(table, some)));
+      }
+      out.write(pieces.remove().join());
+    }
   }
 
   /** A query that sees only the first so many loads, and what earlier runs of Peak have fed. */

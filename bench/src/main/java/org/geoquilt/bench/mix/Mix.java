@@ -41,6 +41,7 @@ public final class Mix {
   private final Map<AtlasQuery, Latencies> waits = new EnumMap<>(AtlasQuery.class);
   private final Latencies allWaits = new Latencies();
   private final Latencies loadWaits = new Latencies();
+  private final Latencies loadTails = new Latencies();
   private final AtomicInteger loadsBegun = new AtomicInteger();
   private final AtomicInteger loadsAcknowledged = new AtomicInteger();
   private final AtomicInteger failures = new AtomicInteger();
@@ -140,9 +141,10 @@ public final class Mix {
       try (BenchClient client = server.connect(0)) {
         for (int table = 0; table < 2; table++) {
           long started = System.nanoTime();
-          loads.makeNext(client, loadsBegun.getAndIncrement());
+          long sent = loads.makeNext(client, loadsBegun.getAndIncrement());
           loadsAcknowledged.incrementAndGet();
           loadWaits.add(Latencies.secondsSince(started));
+          loadTails.add(Latencies.secondsSince(sent));
         }
       }
     }
@@ -154,6 +156,7 @@ public final class Mix {
     out.printf(
         "throughput %.2f queries/s, %d failed%n", allWaits.count() / seconds, failures.get());
     out.printf("loads %d, slowest %.1f s%n", loadWaits.count(), loadWaits.percentile(1));
+    out.printf("longest wait after a load's last row %.1f s%n", loadTails.percentile(1));
     if (!before.millis().isEmpty()) {
       out.println(WorkerCpu.read(server).describeSince(before, allWaits.count()));
     }

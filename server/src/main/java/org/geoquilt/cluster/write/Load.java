@@ -210,14 +210,22 @@ public final class Load implements AutoCloseable {
   }
 
   private void appendUnnumbered(long table, Batch rows, LongConsumer onNumbered) {
-    sorters.addUnnumbered(new PartSorters.Target(table, false), schemaOf(table), rows, onNumbered);
-    keys.noteRows(table, rows);
-    recorded.ifPresent(items -> items.noteAdded(writes.edit(table).defined(), rows));
+    Table defined = writes.edit(table).defined();
+    LoadStatistics statistics = writes.statistics();
+    PartSorters.Target target = new PartSorters.Target(table, false);
+    Runnable sort = () -> sorters.addUnnumbered(target, schemaOf(table), rows, onNumbered);
     if (sorters.unsorted().isPresent()) {
-      writes.statistics().addLazily(writes.edit(table).defined(), rows);
+      sort.run();
+      if (sorters.unsorted().isPresent()) {
+        statistics.addLazily(defined, rows);
+      } else {
+        statistics.add(defined, rows);
+      }
     } else {
-      writes.statistics().add(writes.edit(table).defined(), rows);
+      statistics.addDuring(sort, defined, rows);
     }
+    keys.noteRows(table, rows);
+    recorded.ifPresent(items -> items.noteAdded(defined, rows));
   }
 
   /** The same, with ids that were reserved. */

@@ -14,7 +14,12 @@ import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.LazyVector;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.runtime.SpareCores;
 
 /** The sketches of the rows that a load adds, which its commit merges into those of the tables. */
 final class LoadStatistics {
@@ -41,6 +46,23 @@ final class LoadStatistics {
     } else {
       add(table, rows);
     }
+  }
+
+  /** Does other work on the same rows, and sketches them meanwhile if a core is spare. */
+  void addDuring(Runnable work, Table table, Batch rows) {
+    // A lazy vector serves one thread at a time. The sketches never read points.
+    if (rows.columns().stream().allMatch(each -> each instanceof ComputedPoints || isRead(each))) {
+      SpareCores.both(work, () -> add(table, rows));
+    } else {
+      work.run();
+      add(table, rows);
+    }
+  }
+
+  private static boolean isRead(Vector values) {
+    return values instanceof DictionaryVector coded
+        ? isRead(coded.dictionary())
+        : !(values instanceof LazyVector);
   }
 
   void add(Table table, Batch rows) {

@@ -68,13 +68,13 @@ final class PartSorters implements AutoCloseable {
   private Sampler sampler;
 
   private long cachedBytes;
+  private boolean hasEntered;
 
   /** {@code onSealed} is given each finished part, with its table's id. */
   PartSorters(Catalog catalog, Lease lease, SortSpace room, BiConsumer<Long, Part> onSealed) {
     this.catalog = catalog;
     this.lease = lease;
     this.room = room;
-    room.enter();
     this.onSealed = onSealed;
   }
 
@@ -133,7 +133,12 @@ final class PartSorters implements AutoCloseable {
                     room.directory(),
                     this::weigh));
     append.accept(sorter, rows);
-    if (open.values().stream().mapToLong(PartSorter::heapBytes).sum() > room.heapBytes()) {
+    long buffered = open.values().stream().mapToLong(PartSorter::heapBytes).sum();
+    if (buffered > SortSpace.LEAST_BYTES && !hasEntered) {
+      hasEntered = true;
+      room.enter();
+    }
+    if (buffered > room.heapBytes()) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
       if (open.size() == 1 && room.hasRoomForTwo()) {
@@ -302,7 +307,10 @@ final class PartSorters implements AutoCloseable {
 
   @Override
   public void close() {
-    room.leave();
+    if (hasEntered) {
+      hasEntered = false;
+      room.leave();
+    }
     Optional.ofNullable(logged).ifPresent(RedoLog.Store::close);
     room.uncache(cachedBytes);
     open.values().forEach(PartSorter::close);

@@ -12,7 +12,7 @@ final class SortSpace {
   private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   /** Smaller runs would be too many to merge, and larger ones fall out of the caches. */
-  private static final long LEAST_BYTES = 1 << 20;
+  static final long LEAST_BYTES = 1 << 20;
 
   private static final long MOST_BYTES = 1 << 25;
 
@@ -36,6 +36,10 @@ final class SortSpace {
     return keyProbes;
   }
 
+  /**
+   * Counts a load that needs more than {@link #LEAST_BYTES}. If the many small loads of a feed
+   * counted too, a large one beside them would be left a small share of room that nobody uses.
+   */
   void enter() {
     loads.incrementAndGet();
   }
@@ -55,7 +59,7 @@ final class SortSpace {
   }
 
   private synchronized long share() {
-    return (SHARED_BYTES - cachedBytes) / loads.get();
+    return (SHARED_BYTES - cachedBytes) / Math.max(1, loads.get());
   }
 
   /** Grants room for sorted rows, if they fit in one load's share. */
