@@ -2,14 +2,13 @@ package org.geoquilt.metadata;
 
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
@@ -36,6 +35,7 @@ public final class Catalog implements AutoCloseable {
   private final CatalogEntries entries;
   private final VersionReader versions;
   private final SnapshotPins pins;
+  private final RetainedVersions retained;
   private final CopyPins copyPins;
   private final CatalogSpace space;
   private final Leases leases;
@@ -55,7 +55,9 @@ public final class Catalog implements AutoCloseable {
   public Catalog(MetadataStore store) {
     entries = new CatalogEntries(store);
     versions = new VersionReader(entries);
-    pins = new SnapshotPins(entries, versions);
+    HeadAndStamp pinned = new HeadAndStamp(store, versions);
+    pins = new SnapshotPins(entries, versions, pinned);
+    retained = new RetainedVersions(entries, versions);
     space = new CatalogSpace(entries);
     leases = new Leases(entries);
     copyPins = new CopyPins(entries, versions, leases);
@@ -64,7 +66,7 @@ public final class Catalog implements AutoCloseable {
     fence = new CommitFence(entries, versions, loads);
     members = new Members(entries);
     lockKeeper = new LockKeeperRegister(entries);
-    users = new UserStore(entries, versions);
+    users = new UserStore(entries, versions, pinned);
     versionListeners = new VersionListeners(this::latest, users);
     audit = new AuditLog(entries);
     times = new CommitTimes(entries);
@@ -369,19 +371,19 @@ public final class Catalog implements AutoCloseable {
 
   /**
    * Commits loads as one version, and ends the lease. Every load commits through this. The caller
-   * checks labels, tokens and definitions in {@code decide}.
+   * checks labels, tokens and definitions in {@code decide}, by states that have all the labels.
    *
    * @param requests by the loads' tickets; see {@link CommitFence}
    * @param states gives the state for each attempt. One that is out of date costs an attempt
-   * @param wantsNextLease whether the same transaction should open a lease for the next epoch
+   * @param nextIds gives the ids of a lease that the same transaction should open, or 0 for none
    */
   public CommitOutcome commitAll(
       Lease lease,
       Map<Long, LoadRequest> requests,
       Supplier<CommitState> states,
-      Predicate<CommitState> wantsNextLease,
+      ToIntFunction<CommitState> nextIds,
       Function<CommitState, CatalogChange> decide) {
-    return committer.commitAll(lease, requests, states, wantsNextLease, decide);
+    return committer.commitAll(lease, requests, states, nextIds, decide);
   }
 
   /** The committed load with this label, as of this node's last pin or write. */
@@ -411,16 +413,7 @@ public final class Catalog implements AutoCloseable {
     Snapshot latest = latest();
     long head = latest.version();
     SnapshotPins.Pinned pinned = copyPins.with(pins.anywhere(head));
-    long oldest = pinned.oldest();
-    List<Snapshot> snapshots = new ArrayList<>();
-    for (long version : entries.numbers(CatalogEntries.VERSIONS)) {
-      if (version >= oldest && version < head) {
-        versions
-            .read(version)
-            .ifPresent(each -> snapshots.add(Retention.partsOf(each.snapshot(), latest)));
-      }
-    }
-    snapshots.add(latest);
+    List<Snapshot> snapshots = retained.from(pinned.oldest(), latest);
     RangeSet<Long> inDoubt = TreeRangeSet.create(copyPins.idsInDoubt());
     inDoubt.addAll(partsInDoubt().ids());
     return Retention.of(firstOpenId, snapshots, pinned::includes, inDoubt);

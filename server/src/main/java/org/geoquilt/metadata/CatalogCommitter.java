@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.ReferentialIntegrity;
 import org.geoquilt.catalog.Role;
@@ -84,7 +84,7 @@ record CatalogCommitter(
               return new CommitState(
                   entries, versions, loads, Stream.ofNullable(request.label()).toList());
             },
-            _ -> false,
+            _ -> 0,
             state -> {
               state.labels().check(request);
               CatalogChange change = decide.apply(state.snapshot());
@@ -112,23 +112,28 @@ record CatalogCommitter(
       Lease lease,
       Map<Long, LoadRequest> requests,
       Supplier<CommitState> states,
-      Predicate<CommitState> wantsNextLease,
+      ToIntFunction<CommitState> nextIds,
       Function<CommitState, CatalogChange> decide) {
     long deadline = CatalogSpace.deadline();
     AtomicInteger attempts = new AtomicInteger();
     return retry(
         () -> {
+          int attempt = attempts.getAndIncrement();
           CommitState state = states.get();
           CatalogChange decided = decide.apply(state);
           // Others who keep taking ids must not starve the commit, so only one attempt takes any.
+          int ids = attempt == 0 ? nextIds.applyAsInt(state) : 0;
           Optional<Leases.Draft> next =
-              attempts.getAndIncrement() == 0 && wantsNextLease.test(state)
-                  ? Optional.of(leases.draftWrite(state.counter(), lease.idCount()))
-                  : Optional.empty();
+              ids > 0 ? Optional.of(leases.draftWrite(state.counter(), ids)) : Optional.empty();
           return (state.isCrowded()
                   ? space.admit(state.snapshot(), decided, deadline)
                   : Optional.of(decided))
-              .flatMap(change -> tryCommit(state, lease, requests, change, next));
+              .flatMap(
+                  change ->
+                      tryCommit(state, lease, requests, change, next)
+                          // The first refusal is nearly always a lost race, and members are dear to
+                          // read.
+                          .or(() -> attempt == 0 ? Optional.empty() : refused(lease, change)));
         });
   }
 
@@ -139,7 +144,8 @@ record CatalogCommitter(
       CatalogChange change,
       Optional<Leases.Draft> next) {
     CommitAttempt commit = new CommitAttempt(entries, versions, state.head(), change);
-    List<StoreOperation> alongside = new ArrayList<>(loads.store(commit.version(), requests));
+    List<StoreOperation> alongside =
+        new ArrayList<>(loads.store(commit.version(), requests, state.labels()));
     alongside.addAll(
         AuditLog.store(requests.values().stream().flatMap(each -> each.audit().stream()).toList()));
     next.ifPresent(draft -> alongside.addAll(draft.steps()));
@@ -151,7 +157,7 @@ record CatalogCommitter(
     Optional<Lease> nextLease = next.map(Leases.Draft::lease);
     try {
       if (commit.send(lease, alongside).isEmpty()) {
-        return refused(lease, change);
+        return Optional.empty();
       }
       lease.markEnded();
       return Optional.of(new CommitOutcome(commit.version(), nextLease));

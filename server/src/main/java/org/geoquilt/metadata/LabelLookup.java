@@ -17,6 +17,9 @@ public final class LabelLookup {
   private final ProducerRecords producers;
   private final Map<String, Optional<MetadataStore.Entry>> stored = new HashMap<>();
 
+  /** It is negative until it is needed. */
+  private int producerCount = -1;
+
   LabelLookup(
       CatalogEntries entries,
       LabelArchive archive,
@@ -31,6 +34,9 @@ public final class LabelLookup {
       paths.add(LoadRecords.labelPath(label));
       ProducerLabel.parse(label)
           .ifPresent(numbered -> paths.add(ProducerRecords.path(numbered.producer())));
+    }
+    if (paths.size() > labels.size()) {
+      paths.add(ProducerRecords.DIRECTORY);
     }
     if (!labels.isEmpty()) {
       // It is read last, so that a label that is being archived is found in one place or the other.
@@ -88,8 +94,24 @@ public final class LabelLookup {
     if (numbered.isEmpty()) {
       archive.checkRoomFor(user, stored.get(LabelArchive.SIZE));
     } else if (numbered.get().number() == 1) {
-      producers.checkRoomFor(user);
+      producers.checkRoomFor(user, countProducers());
     }
+  }
+
+  /** A burst of new producers must not cost an epoch a round trip for each. */
+  private int countProducers() {
+    if (producerCount < 0) {
+      producerCount =
+          exists(ProducerRecords.DIRECTORY)
+              ? entries.store().list(ProducerRecords.DIRECTORY).size()
+              : 0;
+    }
+    return producerCount;
+  }
+
+  /** Whether an entry of one of the labels' producers was there, or their directory. */
+  boolean exists(String path) {
+    return stored.get(path).isPresent();
   }
 
   /**

@@ -103,9 +103,9 @@ public final class Lease implements AutoCloseable {
     return stored().id() + stored().ids();
   }
 
-  /** Returns how many ids were taken with it. */
-  int idCount() {
-    return stored().ids();
+  /** Whether nobody took an id between those of the earlier lease and its own. */
+  public boolean follows(Lease earlier) {
+    return stored().id() == earlier.endOfIds();
   }
 
   /** Returns an id for a part. Those that were taken with the lease cost no further write. */

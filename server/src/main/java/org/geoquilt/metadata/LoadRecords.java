@@ -52,14 +52,14 @@ public final class LoadRecords {
     return producers;
   }
 
-  private List<StoreOperation> store(CatalogProto.Load commit) {
+  private List<StoreOperation> store(CatalogProto.Load commit, LabelLookup known) {
     List<StoreOperation> steps = new ArrayList<>();
     steps.add(
         new StoreOperation.Create(
             versionPath(commit.getVersion()), CatalogEntries.encode(commit), false));
     for (CatalogProto.Load load : loadsOf(commit)) {
       if (ProducerLabel.parse(load.getLabel()).isPresent()) {
-        steps.add(producers.advance(load));
+        steps.add(producers.advance(load, known));
       } else if (load.hasLabel()) {
         steps.add(
             new StoreOperation.Create(
@@ -70,14 +70,15 @@ public final class LoadRecords {
   }
 
   /** Returns the steps that record a version's loads, by id. They fail if a label is taken. */
-  List<StoreOperation> store(long version, Map<Long, LoadRequest> requests) {
+  List<StoreOperation> store(long version, Map<Long, LoadRequest> requests, LabelLookup known) {
     List<CatalogProto.Load> members = new ArrayList<>();
     requests.forEach(
         (id, request) -> members.add(message(LoadRecord.committed(id, version, request))));
     return store(
         members.size() == 1
             ? members.getFirst()
-            : CatalogProto.Load.newBuilder().setVersion(version).addAllMembers(members).build());
+            : CatalogProto.Load.newBuilder().setVersion(version).addAllMembers(members).build(),
+        known);
   }
 
   /** Returns the loads that the record of a version stands for. */

@@ -32,7 +32,7 @@ public final class ProducerRecords {
   private static final int ASSURED_PRODUCERS = MAX_PRODUCERS / 100;
 
   /** It is created with the first producer. */
-  private static final String DIRECTORY = CatalogEntries.TOP + "/producers";
+  static final String DIRECTORY = CatalogEntries.TOP + "/producers";
 
   private final CatalogEntries entries;
   private final LoadTrimmer trimmer;
@@ -54,14 +54,16 @@ public final class ProducerRecords {
   }
 
   /** Returns the step of a commit that makes this load its producer's last. */
-  StoreOperation advance(CatalogProto.Load load) {
+  StoreOperation advance(CatalogProto.Load load, LabelLookup known) {
     ProducerLabel label = labelOf(load);
     String path = path(label.producer());
     byte[] data = CatalogEntries.encode(load);
-    if (label.number() > 1 || entries.store().read(path).isPresent()) {
+    if (label.number() > 1 || known.exists(path)) {
       return new StoreOperation.Replace(path, data, StoreOperation.ANY);
     }
-    createDirectory();
+    if (!known.exists(DIRECTORY)) {
+      createDirectory();
+    }
     return new StoreOperation.Create(path, data, false);
   }
 
@@ -80,9 +82,8 @@ public final class ProducerRecords {
             entries.store().list(DIRECTORY), name -> CatalogEntries.path(DIRECTORY, name));
   }
 
-  /** Fails with 53400 if there is no room for another producer of this user. */
-  void checkRoomFor(String user) {
-    int count = paths().size();
+  /** Fails with 53400 if there is no room for another producer of this user, beside so many. */
+  void checkRoomFor(String user, int count) {
     if (count >= MAX_PRODUCERS * 3 / 2
         || (count >= MAX_PRODUCERS
             && Collections.frequency(owners().values(), user) >= ASSURED_PRODUCERS)) {

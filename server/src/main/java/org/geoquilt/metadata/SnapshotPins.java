@@ -40,7 +40,7 @@ final class SnapshotPins {
   private Round next = new Round();
   private Published published = new Published(entry(NONE), 0);
 
-  private final PositionedRead<CatalogProto.Root> latestRoot;
+  private final HeadAndStamp latest;
 
   /** Whether the store has caught up without a write since the entry was last maintained. */
   private boolean keepsOpenEnd;
@@ -71,10 +71,10 @@ final class SnapshotPins {
     RuntimeException failure;
   }
 
-  SnapshotPins(CatalogEntries entries, VersionReader versions) {
+  SnapshotPins(CatalogEntries entries, VersionReader versions, HeadAndStamp latest) {
     this.entries = entries;
     this.versions = versions;
-    latestRoot = new PositionedRead<>(entries.store());
+    this.latest = latest;
   }
 
   SnapshotPin pin() {
@@ -155,7 +155,7 @@ final class SnapshotPins {
       if (!caughtUp || !coversAllFrom(versions.highestSeen())) {
         publish(entry(versions.highestSeen()));
       }
-      round.snapshot = versions.load(latestRoot.get(() -> versions.head().value())).snapshot();
+      round.snapshot = versions.load(latest.readHead()).snapshot();
       synchronized (this) {
         held.add(round.snapshot.version(), round.waiting);
       }

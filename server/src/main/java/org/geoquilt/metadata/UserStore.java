@@ -19,6 +19,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.security.Accounts;
@@ -32,7 +33,7 @@ import org.geoquilt.security.Secrets;
  * whether they have changed.
  */
 public final class UserStore {
-  private static final String STAMP = CatalogEntries.path(CatalogEntries.NOTES, "users-stamp");
+  static final String STAMP = CatalogEntries.path(CatalogEntries.NOTES, "users-stamp");
   private static final String ACCOUNTS = CatalogEntries.path(CatalogEntries.NOTES, "users");
 
   /** A login waits this long for the catalog, and then goes by the copy. */
@@ -40,7 +41,7 @@ public final class UserStore {
 
   private final CatalogEntries entries;
   private final VersionReader versions;
-  private final PositionedRead<Optional<String>> lastStamp;
+  private final HeadAndStamp pinned;
   private final ReentrantLock catchingUp = new ReentrantLock(true);
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
@@ -49,10 +50,10 @@ public final class UserStore {
 
   private record Stamped(String stamp, RoleGraph roles) {}
 
-  UserStore(CatalogEntries entries, VersionReader versions) {
+  UserStore(CatalogEntries entries, VersionReader versions, HeadAndStamp pinned) {
     this.entries = entries;
     this.versions = versions;
-    lastStamp = new PositionedRead<>(entries.store());
+    this.pinned = pinned;
   }
 
   /** As this node last read them. It never waits. */
@@ -65,9 +66,9 @@ public final class UserStore {
     return copy.roles;
   }
 
-  /** Like {@link #refresh} after a pin, but it reads nothing if the catalog has not changed. */
+  /** Does as {@link #refresh} after {@link Catalog#pin()}, which has read the stamp already. */
   public void refreshAfterPin() {
-    if (!lastStamp.get(this::stamp).equals(Optional.of(copy.stamp))) {
+    if (!pinned.stamp().equals(Optional.of(copy.stamp))) {
       refresh();
     }
   }
@@ -129,9 +130,11 @@ public final class UserStore {
   }
 
   private Optional<String> stamp() {
-    return entries
-        .value(STAMP, CatalogProto.AccountsStamp.parser())
-        .map(CatalogProto.AccountsStamp::getRandom);
+    return entries.store().read(STAMP).map(UserStore::stampIn);
+  }
+
+  static String stampIn(MetadataStore.Entry entry) {
+    return EntryFormat.decode(STAMP, entry.data(), CatalogProto.AccountsStamp.parser()).getRandom();
   }
 
   private synchronized void reread() {

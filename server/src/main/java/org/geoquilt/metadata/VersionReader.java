@@ -44,12 +44,14 @@ final class VersionReader {
   private static final int TILE_RUNS_PER_REQUEST = 8;
 
   private final CatalogEntries entries;
+  private final ChunkReader reader;
   private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
   private volatile CatalogVersion newest;
   private volatile ChunkedEntry<Layout, Tile> lastLayout;
 
   VersionReader(CatalogEntries entries) {
     this.entries = entries;
+    reader = new ChunkReader(entries.store());
   }
 
   /** The head, unless it is older than a version that this process has seen. */
@@ -104,6 +106,13 @@ final class VersionReader {
     if (known != null && known.root().equals(root)) {
       return known;
     }
+    // A table that is listed in a chunk of its page is read only when that page is.
+    Stream<Long> tables =
+        root.getPagesList().stream().flatMap(page -> page.getTablesList().stream());
+    return reader.readingAhead(tables, decoded::containsKey, () -> load(root, known));
+  }
+
+  private CatalogVersion load(CatalogProto.Root root, CatalogVersion known) {
     Map<Integer, CatalogPage> unshared = new HashMap<>(known == null ? Map.of() : known.pages());
     Map<Integer, CatalogPage> pages = new HashMap<>();
     Map<Long, CatalogObject> added = new HashMap<>();
@@ -326,9 +335,7 @@ final class VersionReader {
   }
 
   private <T> T chunk(long id, Parser<T> type) {
-    return entries
-        .value(CatalogEntries.path(CatalogEntries.CHUNKS, id), type)
-        .orElseThrow(VersionReader::forgotten);
+    return reader.read(id, type);
   }
 
   static SqlException forgotten() {
@@ -338,10 +345,14 @@ final class VersionReader {
 
   /** Nothing if it has been forgotten, be it while it was read. */
   Optional<CatalogVersion> read(long version) {
+    return root(version).flatMap(this::read);
+  }
+
+  Optional<CatalogVersion> read(CatalogProto.Root root) {
     try {
-      return root(version).map(this::load);
+      return Optional.of(load(root));
     } catch (SqlException e) {
-      if (root(version).isPresent()) {
+      if (root(root.getVersion()).isPresent()) {
         throw e;
       }
       return Optional.empty();

@@ -2,11 +2,14 @@ package org.geoquilt.node;
 
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
@@ -112,13 +115,18 @@ final class ReadIndex {
         : OptionalLong.of(answers.get(majority.getFirst()).lastProposed);
   }
 
+  /** They are asked at once. Each answer counts if it is later than the start of the read. */
   private Map<String, Standing> answersOf(List<String> names) {
-    Map<String, Standing> answers = new HashMap<>();
-    for (String name : names) {
-      // An outdated address could lead to another coordinator, which must not count twice.
-      ask.apply(name)
-          .filter(answer -> Coordinator.name(answer.number).equals(name))
-          .ifPresent(answer -> answers.put(name, answer));
+    Map<String, Standing> answers = new ConcurrentHashMap<>();
+    // An outdated address could lead to another coordinator, which must not count twice.
+    Consumer<String> note =
+        name ->
+            ask.apply(name)
+                .filter(answer -> Coordinator.name(answer.number).equals(name))
+                .ifPresent(answer -> answers.put(name, answer));
+    try (ExecutorService others = Executors.newVirtualThreadPerTaskExecutor()) {
+      names.stream().skip(1).forEach(name -> others.execute(() -> note.accept(name)));
+      names.stream().limit(1).forEach(note);
     }
     return answers;
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -174,8 +175,10 @@ class LoadRecordsTest {
     writer.commitAll(
         writer.openWrite(),
         loads,
-        () -> writer.commitState(List.of()),
-        _ -> false,
+        () ->
+            writer.commitState(
+                loads.values().stream().flatMap(load -> Stream.ofNullable(load.label())).toList()),
+        _ -> 0,
         state -> new CatalogChange(state.snapshot()));
   }
 

@@ -113,7 +113,9 @@ class PinsWithoutWritesTest {
 
   private SnapshotPins.Pinned pinned() {
     CatalogEntries entries = new CatalogEntries(ensemble.connect());
-    return new SnapshotPins(entries, new VersionReader(entries)).anywhere(other.latest().version());
+    VersionReader versions = new VersionReader(entries);
+    return new SnapshotPins(entries, versions, new HeadAndStamp(entries.store(), versions))
+        .anywhere(other.latest().version());
   }
 
   private long commit() {

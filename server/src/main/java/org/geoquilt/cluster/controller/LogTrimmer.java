@@ -82,9 +82,7 @@ final class LogTrimmer {
     ReplicaReports reports = fanOut.reports();
     shortOfSpace = reports.lackSpaceForQuorum(catalog.latest().layout());
     if (catalog.latest().keptLogs().stream().anyMatch(this::isDue)) {
-      try (Lease lease = catalog.openWrite()) {
-        CutoverPriority.update(catalog, lease, head -> trimmed(head, reports));
-      }
+      trim(new TrimFindings(reports));
     }
     order(catalog.retention(), reports);
   }
@@ -103,10 +101,23 @@ final class LogTrimmer {
         && (parts > shortLogParts || (through >= log.version() && !log.abridged().equals(log)));
   }
 
-  private CatalogChange trimmed(Snapshot head, ReplicaReports reports) {
-    List<Member> reporters = reports.reporters(catalog.members().workers());
+  /**
+   * Looks at all the tiles before it races for the head. A slow attempt would lose to every epoch
+   * of a feed, and then stop the feed by claiming priority.
+   */
+  private void trim(TrimFindings findings) {
+    Snapshot seen = catalog.latest();
+    if (!trimmed(seen, findings).next().equals(seen)) {
+      try (Lease lease = catalog.openWrite()) {
+        CutoverPriority.update(catalog, lease, head -> trimmed(head, findings));
+      }
+    }
+  }
+
+  private CatalogChange trimmed(Snapshot head, TrimFindings findings) {
+    List<Member> reporters = findings.judgeBy(head.layout(), catalog.members().workers());
     Function<ChangeLog, Optional<ChangeLog>> shorten =
-        log -> isDue(log) ? shortest(head.layout(), log, reports.of(reporters)) : Optional.empty();
+        log -> isDue(log) ? shortest(log, findings) : Optional.empty();
     Snapshot next = head.withHistory(head.history().mapLogs(log -> shorten.apply(log).orElse(log)));
     for (Table table : head.tables()) {
       Optional<ChangeLog> shorter = shorten.apply(table.log());
@@ -120,14 +131,14 @@ final class LogTrimmer {
   /**
    * The log without the changes that all replicas have in layers, or that have waited long enough.
    */
-  private Optional<ChangeLog> shortest(Layout layout, ChangeLog log, ReplicaReports reports) {
+  private Optional<ChangeLog> shortest(ChangeLog log, TrimFindings findings) {
     for (int age = 0; age < ordered.size(); age++) {
       ChangeLog shorter = log.trimmed(ordered.get(age).getOrDefault(log.storage(), 0L));
       int replicas =
           age == PATIENT_STEPS && log.changes().size() > patientChanges
               ? Cutover.QUORUM
               : Integer.MAX_VALUE;
-      if (shorter.base() > log.base() && mayTrim(layout, shorter, reports, replicas)) {
+      if (shorter.base() > log.base() && findings.mayTrim(shorter, replicas)) {
         return Optional.of(shorter);
       }
     }

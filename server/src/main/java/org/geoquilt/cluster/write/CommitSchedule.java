@@ -114,14 +114,15 @@ final class CommitSchedule {
 
   private Optional<Runnable> nextStep(long now) {
     turns.expire(now);
-    if (turns.isAnyCommitting()) {
-      committer.noteYielding();
-    } else if (!replicated.isEmpty()) {
+    if (!turns.isAnyCommitting() && !replicated.isEmpty()) {
       EpochRound round = replicated.remove();
       return Optional.of(() -> finish(round));
     }
     sortOutWaiting();
     turns.grant(now, this::awaitsLoads);
+    if (turns.isAnyCommitting()) {
+      committer.noteYielding();
+    }
     if (committer.areHeldDue()) {
       return Optional.of(() -> replicate(committer.beginHeld()));
     } else if (!waiting.isEmpty() && delayOfNextEpoch(now) == 0) {
@@ -164,7 +165,7 @@ final class CommitSchedule {
     } else if (now - lastEpochEnded < IDLE_LIMIT.toNanos()) {
       return Optional.of(IDLE_LIMIT.minusNanos(now - lastEpochEnded));
     }
-    committer.spareLease().remove().ifPresent(lease -> background.execute(lease::close));
+    committer.rest();
     return Optional.empty();
   }
 

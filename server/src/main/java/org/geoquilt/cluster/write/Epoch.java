@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.vector.Batch;
@@ -71,11 +71,7 @@ final class Epoch implements AutoCloseable {
                       .computeIfAbsent(edit.table().id(), _ -> new ArrayList<>())
                       .add(edit));
     }
-    lease =
-        spare.orElseGet(
-            () ->
-                catalog.openWrite(
-                    countParts(SmallLoad.Edit::added) + countParts(SmallLoad.Edit::deleted)));
+    lease = spare.orElseGet(() -> catalog.openWrite(countParts(loads)));
     writes = new WriteSet(head);
     sorters =
         new PartSorters(
@@ -86,10 +82,19 @@ final class Epoch implements AutoCloseable {
     parts = new ReplicatedParts(catalog, lease, writes, sorters, transport);
   }
 
-  private int countParts(Function<SmallLoad.Edit, List<Batch>> kind) {
+  /** Returns how many parts an epoch of these loads has. */
+  static int countParts(List<SmallLoad> loads) {
+    return countTables(loads, SmallLoad.Edit::added) + countTables(loads, SmallLoad.Edit::deleted);
+  }
+
+  private static int countTables(
+      List<SmallLoad> loads, Function<SmallLoad.Edit, List<Batch>> kind) {
     return (int)
-        editsByTable.values().stream()
-            .filter(edits -> edits.stream().anyMatch(edit -> !kind.apply(edit).isEmpty()))
+        loads.stream()
+            .flatMap(load -> load.edits().stream())
+            .filter(edit -> !kind.apply(edit).isEmpty())
+            .map(edit -> edit.table().id())
+            .distinct()
             .count();
   }
 
@@ -128,7 +133,7 @@ final class Epoch implements AutoCloseable {
    */
   CommitOutcome commit(
       Supplier<CommitState> states,
-      Predicate<CommitState> wantsNextLease,
+      ToIntFunction<CommitState> nextIds,
       Consumer<CommitState> check) {
     return parts.publish(
         () ->
@@ -136,7 +141,7 @@ final class Epoch implements AutoCloseable {
                 lease,
                 requests,
                 states,
-                wantsNextLease,
+                nextIds,
                 state -> {
                   check.accept(state);
                   return follow(state.snapshot());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -54,13 +55,14 @@ final class EpochCommitter {
   private long lastStallAt;
   private volatile long yieldedAt;
 
-  /** The clock counts nanoseconds. */
+  /** The clock counts nanoseconds, and the executor closes leases. */
   EpochCommitter(
       Catalog catalog,
       LoadPreparation preparation,
       Supplier<Transport> transports,
       SortSpace room,
-      LongSupplier clock) {
+      LongSupplier clock,
+      Executor background) {
     this.preparation = preparation;
     shared =
         new EpochRound.Shared(
@@ -70,7 +72,7 @@ final class EpochCommitter {
             clock,
             new EpochValidator(),
             new EpochStatistics(),
-            new SpareLease(),
+            new SpareLeases(background),
             new AtomicBoolean());
     yieldedAt = now();
   }
@@ -172,11 +174,12 @@ final class EpochCommitter {
   /** Any other committer would have to wait as long, so the pause does not count as being stuck. */
   void noteYielding() {
     yieldedAt = now();
+    unfinished.forEach(EpochRound::noteOvertaken);
   }
 
-  /** Returns the lease that is kept for the next epoch. Whoever stops for a while must drop it. */
-  SpareLease spareLease() {
-    return shared.spare();
+  /** Gives up the leases that are kept for later epochs. Whoever stops for a while must call it. */
+  void rest() {
+    shared.spares().drop();
   }
 
   /** Whether it has no load at all. */

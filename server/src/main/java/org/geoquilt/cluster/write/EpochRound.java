@@ -35,9 +35,6 @@ final class EpochRound {
   /** Workers that are all slow stall now here and now there, so a load gives way only so often. */
   private static final int MAX_ROUNDS_TO_LEAVE = 2;
 
-  /** A state that is younger than this is probably still the latest, and is not read again. */
-  private static final Duration RECENT = Duration.ofMillis(20);
-
   /**
    * What all the rounds of a committer have in common.
    *
@@ -51,7 +48,7 @@ final class EpochRound {
       LongSupplier clock,
       EpochValidator validator,
       EpochStatistics statistics,
-      SpareLease spare,
+      SpareLeases spares,
       AtomicBoolean lacksCatalog) {}
 
   private final Shared shared;
@@ -64,10 +61,10 @@ final class EpochRound {
   /** The state against which the admitted loads were last checked. */
   private CommitState checked;
 
-  private long begunAt;
   private int attempts;
   private Optional<Lease> spare = Optional.empty();
   private Epoch epoch;
+  private boolean isOvertaken;
   private boolean failed;
   private boolean hasStalled;
   private volatile Stall stall;
@@ -117,10 +114,12 @@ final class EpochRound {
     if (!loads.isEmpty()) {
       attempt(
           () -> {
-            begunAt = now();
             admitted = admit(loads, inFlight, readAfterSenders(loads));
             shared.lacksCatalog().set(false);
-            spare = admitted.isEmpty() ? Optional.empty() : shared.spare().take(checked);
+            spare =
+                admitted.isEmpty()
+                    ? Optional.empty()
+                    : shared.spares().take(checked, Epoch.countParts(admitted));
             event.admit = event.lap();
           });
     }
@@ -209,7 +208,7 @@ final class EpochRound {
           CommitOutcome commit =
               epoch.commit(
                   () -> stateToFollow(yieldToCutover),
-                  state -> !shared.spare().isUsableAt(state),
+                  shared.spares()::idsWantedAt,
                   this::requireStillFit);
           event.catalog = event.lap();
           long version = commit.version();
@@ -218,7 +217,7 @@ final class EpochRound {
                   each ->
                       each.verdict.complete(
                           new CommitVerdict.Committed(version, epoch.firstRowIdsOf(each.load))));
-          commit.nextLease().ifPresent(shared.spare()::replace);
+          commit.nextLease().ifPresent(shared.spares()::add);
           epoch.reportTo(shared.validator());
           epoch.close();
         });
@@ -235,10 +234,16 @@ final class EpochRound {
     }
   }
 
+  /** Says that another commit has probably come since its loads were admitted. */
+  void noteOvertaken() {
+    isOvertaken = true;
+  }
+
+  /** The state of the admission is tried first. If that is out of date, it costs an attempt. */
   private CommitState stateToFollow(Runnable yieldToCutover) {
     boolean isFirst = ++attempts == 1;
     CommitState state =
-        isFirst && now() - begunAt < RECENT.toNanos() && catalog.isNewestSeen(checked.snapshot())
+        isFirst && !isOvertaken && catalog.isNewestSeen(checked.snapshot())
             ? checked
             : read(admitted);
     if (isFirst && state.isPriorityClaimed()) {

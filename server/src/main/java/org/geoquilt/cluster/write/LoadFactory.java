@@ -50,7 +50,8 @@ public final class LoadFactory {
             preparation,
             () -> new EpochTransport(client, openBytes),
             room,
-            System::nanoTime);
+            System::nanoTime,
+            Thread::startVirtualThread);
     committers = new RpcCommitters(new CommitterThread(own).schedule());
   }
 

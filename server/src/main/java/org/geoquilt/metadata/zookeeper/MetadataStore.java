@@ -42,6 +42,11 @@ public interface MetadataStore extends AutoCloseable {
     return paths.stream().map(this::read).toList();
   }
 
+  /** Does the same for a few entries of any size, whose requests do not wait for each other. */
+  default List<Optional<Entry>> readEach(List<String> paths) {
+    return readAll(paths);
+  }
+
   /** The names of the entries directly under a path that exists. */
   List<String> list(String path);
 

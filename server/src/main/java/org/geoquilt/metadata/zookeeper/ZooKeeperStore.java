@@ -239,6 +239,11 @@ public final class ZooKeeperStore implements MetadataStore {
     return entries;
   }
 
+  @Override
+  public List<Optional<Entry>> readEach(List<String> paths) {
+    return send(zooKeeper -> entriesOf(PipelinedReads.of(zooKeeper, paths)));
+  }
+
   private static List<Optional<Entry>> entriesOf(List<OpResult> results) throws KeeperException {
     List<Optional<Entry>> entries = new ArrayList<>();
     for (OpResult result : results) {

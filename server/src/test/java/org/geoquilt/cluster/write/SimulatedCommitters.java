@@ -15,7 +15,6 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.simulation.Timeline;
 import org.geoquilt.cluster.simulation.World;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Lease;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**
@@ -193,7 +192,8 @@ public final class SimulatedCommitters implements Committers {
               this,
               () -> new SimulatedTransport(world, WritePatience.EPOCH),
               SimulatedTransport.ROOM,
-              time::nanos);
+              time::nanos,
+              time::spawn);
       schedule = new CommitSchedule(committer, time::nanos, time::spawn, this::wake);
     }
 
@@ -210,7 +210,7 @@ public final class SimulatedCommitters implements Committers {
         time.sleep(world.random().nextLong(200));
       }
       if (committer.isIdle() && world.loses() && world.random().nextBoolean()) {
-        committer.spareLease().remove().ifPresent(Lease::close);
+        committer.rest();
         start();
       }
       Optional<Duration> pause;

@@ -1,0 +1,75 @@
+package org.geoquilt.metadata;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.protobuf.Parser;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+
+/**
+ * Reads the immutable chunks of versions. It can read those of some tables ahead, level by level,
+ * so that a commit to any few tables costs its readers two round trips. Thread-safe.
+ */
+final class ChunkReader {
+  /** This bounds the memory of one level. The rest are read one by one. */
+  private static final int MOST_AHEAD = 16;
+
+  private final MetadataStore store;
+  private final Map<Long, MetadataStore.Entry> ahead = new ConcurrentHashMap<>();
+
+  ChunkReader(MetadataStore store) {
+    this.store = store;
+  }
+
+  private static String pathOf(long id) {
+    return CatalogEntries.path(CatalogEntries.CHUNKS, id);
+  }
+
+  <T> T read(long id, Parser<T> type) {
+    MetadataStore.Entry entry =
+        Optional.ofNullable(ahead.get(id))
+            .or(() -> store.read(pathOf(id)))
+            .orElseThrow(VersionReader::forgotten);
+    return EntryFormat.decode(pathOf(id), entry.data(), type);
+  }
+
+  /** Decodes something, with the chunks of these tables at hand that are not decoded yet. */
+  <T> T readingAhead(Stream<Long> tables, LongPredicate isDecoded, Supplier<T> decode) {
+    List<Long> indexes = wanted(tables, isDecoded);
+    List<Long> runs = List.of();
+    try {
+      fetch(indexes);
+      runs =
+          wanted(
+              indexes.stream()
+                  .flatMap(
+                      id ->
+                          read(id, CatalogProto.TableIndex.parser()).getChangeRunsList().stream()),
+              isDecoded);
+      fetch(runs);
+      return decode.get();
+    } finally {
+      Stream.concat(indexes.stream(), runs.stream()).forEach(ahead::remove);
+    }
+  }
+
+  private static List<Long> wanted(Stream<Long> ids, LongPredicate isDecoded) {
+    return ids.filter(id -> !isDecoded.test(id)).limit(MOST_AHEAD).toList();
+  }
+
+  private void fetch(List<Long> ids) {
+    if (!ids.isEmpty()) {
+      Streams.forEachPair(
+          ids.stream(),
+          store.readEach(Lists.transform(ids, ChunkReader::pathOf)).stream(),
+          (id, entry) -> entry.ifPresent(found -> ahead.put(id, found)));
+    }
+  }
+}
