@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,8 +46,7 @@ final class Epoch implements AutoCloseable {
   private boolean closed;
 
   /**
-   * The loads must have been admitted together at this head. It closes the transport, and the spare
-   * lease, which it uses in place of a new one.
+   * The loads must have been admitted together at this head. It closes the transport and the lease.
    *
    * @param avoided keys that no load touches. A footprint has few ranges, and might include them
    */
@@ -57,7 +55,7 @@ final class Epoch implements AutoCloseable {
       Snapshot head,
       List<SmallLoad> loads,
       KeyRanges avoided,
-      Optional<Lease> spare,
+      Lease lease,
       Transport transport,
       SortSpace room) {
     this.catalog = catalog;
@@ -71,7 +69,7 @@ final class Epoch implements AutoCloseable {
                       .computeIfAbsent(edit.table().id(), _ -> new ArrayList<>())
                       .add(edit));
     }
-    lease = spare.orElseGet(() -> catalog.openWrite(countParts(loads)));
+    this.lease = lease;
     writes = new WriteSet(head);
     sorters =
         new PartSorters(

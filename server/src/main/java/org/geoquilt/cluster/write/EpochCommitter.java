@@ -107,6 +107,9 @@ final class EpochCommitter {
         unfinished.stream().flatMap(each -> each.admitted().stream()).toList();
     unfinished.add(round);
     round.begin(inFlight);
+    if (round.hasOpenedLease()) {
+      unfinished.forEach(EpochRound::noteOvertaken);
+    }
     if (round.admitted().isEmpty() && !inFlight.isEmpty()) {
       // They collide with loads in flight, and are due when one of those epochs ends.
       putOff(round);

@@ -62,7 +62,8 @@ final class EpochRound {
   private CommitState checked;
 
   private int attempts;
-  private Optional<Lease> spare = Optional.empty();
+  private Lease lease;
+  private boolean hasOpenedLease;
   private Epoch epoch;
   private boolean isOvertaken;
   private boolean failed;
@@ -116,13 +117,29 @@ final class EpochRound {
           () -> {
             admitted = admit(loads, inFlight, readAfterSenders(loads));
             shared.lacksCatalog().set(false);
-            spare =
-                admitted.isEmpty()
-                    ? Optional.empty()
-                    : shared.spares().take(checked, Epoch.countParts(admitted));
             event.admit = event.lap();
+            if (!admitted.isEmpty()) {
+              takeLease();
+            }
           });
     }
+  }
+
+  /**
+   * Only the deciding thread takes ids. A lease that another opened would make the commit in
+   * progress lose its race for them, and so leave the next epoch without a spare lease too.
+   */
+  private void takeLease() {
+    int parts = Epoch.countParts(admitted);
+    Optional<Lease> spare = shared.spares().take(checked, parts);
+    hasOpenedLease = spare.isEmpty();
+    lease = spare.orElseGet(() -> catalog.openWrite(parts));
+    event.lease = event.lap();
+  }
+
+  /** Whether it has taken new ids, so that the states which were read before are out of date. */
+  boolean hasOpenedLease() {
+    return hasOpenedLease;
   }
 
   /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
@@ -167,10 +184,9 @@ final class EpochRound {
                     checked.snapshot(),
                     admitted,
                     avoided,
-                    spare,
+                    lease,
                     transport,
                     shared.room());
-            event.lease = event.lap();
             long stalledAt = now() + STALL.toNanos();
             epoch.sort(shared.statistics());
             event.sort = event.lap();
@@ -234,7 +250,7 @@ final class EpochRound {
     }
   }
 
-  /** Says that another commit has probably come since its loads were admitted. */
+  /** Says that the catalog has probably changed since its loads were admitted. */
   void noteOvertaken() {
     isOvertaken = true;
   }
@@ -290,8 +306,9 @@ final class EpochRound {
     }
     if (epoch != null) {
       epoch.close();
+    } else if (lease != null) {
+      lease.close();
     }
-    spare.ifPresent(Lease::close);
   }
 
   private void refuseStalled(SqlException refusal) {

@@ -45,6 +45,7 @@ public final class SimulatedCommitters implements Committers {
   private final List<Gateway> gateways = new ArrayList<>();
   private final Map<Long, Integer> loadsByVersion = new HashMap<>();
   private boolean isOrderly;
+  private long transactionMillis;
   private int role;
 
   /**
@@ -69,6 +70,11 @@ public final class SimulatedCommitters implements Committers {
   /** From now on every sender knows the committer, which loses no time. */
   public void beOrderly() {
     isOrderly = true;
+  }
+
+  /** From now on each transaction of a committer is on its way for so long. */
+  public void delayTransactions(long millis) {
+    transactionMillis = millis;
   }
 
   public void depose() {
@@ -171,8 +177,7 @@ public final class SimulatedCommitters implements Committers {
   }
 
   private final class Gateway implements LoadPreparation {
-    private final Catalog catalog =
-        world.newSharedCatalog(() -> pauseNowAndThen("committers paused"));
+    private final Catalog catalog = world.newSharedCatalog(this::beforeTransaction);
 
     private EpochCommitter committer;
     private CommitSchedule schedule;
@@ -183,6 +188,14 @@ public final class SimulatedCommitters implements Committers {
 
     Gateway() {
       start();
+    }
+
+    private void beforeTransaction() {
+      count.accept("transactions of committers");
+      pauseNowAndThen("committers paused");
+      if (transactionMillis > 0) {
+        time.sleep(transactionMillis);
+      }
     }
 
     private void start() {
