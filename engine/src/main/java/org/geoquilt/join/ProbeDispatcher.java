@@ -1,4 +1,5 @@
 package org.geoquilt.join;
+import org.geoquilt.operator.JoinMeter;
 
 import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
@@ -66,6 +67,7 @@ final class ProbeDispatcher {
   private final JoinIndexes joinIndexes;
   private final BorderLookup borders;
   private final RemoteTasks remoteTasks;
+  private final JoinMeter meter;
   private final JoinContext task;
   private final TaskContext context;
   private final PairList scratch = new PairList();
@@ -84,6 +86,7 @@ final class ProbeDispatcher {
       Supplier<HaloJoin> halo,
       JoinIndexes joinIndexes,
       RemoteTasks remoteTasks,
+      JoinMeter meter,
       JoinContext task) {
     this.edge = edge;
     this.side = side;
@@ -91,6 +94,7 @@ final class ProbeDispatcher {
     this.joinIndexes = joinIndexes;
     borders = new BorderLookup(edge, joinIndexes);
     this.remoteTasks = remoteTasks;
+    this.meter = meter;
     this.task = task;
     context = task.context;
     secondaryRows = new SecondaryRows(context);
@@ -168,7 +172,7 @@ final class ProbeDispatcher {
   }
 
   private void count(ProbeStrategy strategy, int probes) {
-    context.count(strategy.title, probes);
+    meter.count(strategy.title, probes);
   }
 
   private Iterator<CandidatePairs> searchHalo(Batch batch, Vector probes) {

@@ -1,4 +1,5 @@
 package org.geoquilt.join;
+import org.geoquilt.operator.JoinMeter;
 
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final RemoteTasks remoteTasks;
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
+private final JoinMeter meter;
   private final Map<Metric, Neighbourhood> neighbourhoods = new EnumMap<>(Metric.class);
   private final Map<Segment, Boolean> windowed = new HashMap<>();
   private LookupSource side;
@@ -58,9 +60,10 @@ public final class SpatialJoinOperator implements AutoCloseable {
     this.plan = plan;
     this.task = task;
     TaskContext context = task.context;
-    joinIndexes = new JoinIndexes(context);
+    meter = new JoinMeter(() -> JoinMeter.nameOf(plan), context);
+joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
-    dispatcher = new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, task);
+    dispatcher = new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, meter, task);
     joinOutput =
         new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }
@@ -178,6 +181,10 @@ public final class SpatialJoinOperator implements AutoCloseable {
 
   /** The joined rows. Closing them closes the input, but not this operator. */
   public BatchSource probeWith(BatchSource rows) {
+    return meter.output(join(meter.firstInput(rows)));
+  }
+
+  private BatchSource join(BatchSource rows) {
     BatchSource input =
         plan.side() instanceof JoinSide.IndexedSide
             ? TracedBatches.afterReadingAhead(coalesced(rows), task.context.trace())

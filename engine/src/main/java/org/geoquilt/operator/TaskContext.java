@@ -80,6 +80,11 @@ public interface TaskContext extends OperatorContext {
     return WorkTrace.NONE;
   }
 
+  /** Whether the query is under EXPLAIN ANALYZE, so that each join has a {@link JoinMeter} to feed. */
+  default boolean isProfiled() {
+    return false;
+  }
+
   /** Counts rows that were joined in a certain way, for EXPLAIN ANALYZE. */
   default void count(String way, long rows) {}
 

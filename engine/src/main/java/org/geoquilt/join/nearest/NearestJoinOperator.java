@@ -1,4 +1,6 @@
 package org.geoquilt.join.nearest;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.JoinMeter;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -54,9 +56,15 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** Of all the neighbours that are kept at once, unless one row has more. */
   private static final long MOST_ENTRIES = 1 << 16;
 
+  /** What scanning a row and ranking a pair with equal keys cost, if a search's candidate costs 1. */
+  private static final double SCAN_COST = 0.1;
+
+  private static final double PAIR_COST = 0.25;
+
   private final NearestSearch plan;
   private final JoinContext task;
-  private final BatchSource input;
+  private final JoinMeter meter;
+private final BatchSource input;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
   private final NearestOrder order;
@@ -68,10 +76,16 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** Null until it is needed, and if the side has none. */
   private Surroundings surroundings;
 
-  public NearestJoinOperator(NearestSearch plan, JoinContext task) {
+  public static BatchSource open(NearestSearch plan, JoinContext task) {
+    JoinMeter meter = new JoinMeter(() -> JoinMeter.nameOf(plan), task.context);
+    return meter.output(new NearestJoinOperator(plan, task, meter));
+  }
+
+  private NearestJoinOperator(NearestSearch plan, JoinContext task, JoinMeter meter) {
+    this.meter = meter;
     this.plan = plan;
     this.task = task;
-    input = task.opener.apply(plan.input());
+    input = meter.firstInput(task.opener.apply(plan.input()));
     join = new SpatialJoinOperator(plan.edge(), task);
     memory = task.context.memory().reserve("a nearest-neighbour join");
     order = new NearestOrder(plan);
@@ -107,6 +121,12 @@ public final class NearestJoinOperator extends ConcatenatedSource {
     private final BitSet exhausted = new BitSet();
     private Places places;
 
+    /** The share of the nearest rows that passed the condition, in the last round. */
+    private double selectivity;
+
+    private int joinedByKeys;
+    private boolean hasTriedKeys;
+
     Search(Batch batch) {
       this.batch = batch;
     }
@@ -120,10 +140,10 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       long most = Math.max(plan.count(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
       long wanted = order.ofPair == null ? plan.count() : plan.count() + 1;
       for (; pending.length > 0 && wanted <= most + 1; wanted *= 4) {
-        pending = searchRuns(pending, (int) wanted);
+        pending = unlessKeysAreCheaper(searchRuns(pending, (int) wanted));
       }
       left.addElements(left.size(), pending);
-      task.context.count("nearest search of a run", eligible.length - left.size());
+      meter.count("nearest search of a run", eligible.length - left.size() - joinedByKeys);
       if (!left.isEmpty()) {
         int[] rows = left.toIntArray();
         output.add(byRadius.search(batch.take(rows), firstGap(), at -> exhausted.get(rows[at])));
@@ -181,7 +201,34 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       }
       left.addAll(ranking.exhausted);
       ranking.exhausted.forEach(exhausted::set);
+      selectivity = (ranking.passed + 1.0) / (ranking.tested + 1);
       return ranking.unfinished.toIntArray();
+    }
+
+    /**
+     * An equality that few of the nearest rows pass makes a long search. A key that follows places
+     * does not, and no statistic tells which it is, so the search's own record decides. Returns the
+     * rows that must search on.
+     */
+    private int[] unlessKeysAreCheaper(int[] rows) {
+      double bySearch = rows.length * (double) plan.count() / selectivity;
+      double byKeys = plan.sideRows() * (SCAN_COST + PAIR_COST * rows.length * selectivity);
+      if (hasTriedKeys
+          || rows.length == 0
+          || plan.bounded()
+          || order.equalities.equals(Expr.TRUE)
+          || !task.context.takesFastPath(byKeys < bySearch)) {
+        return rows;
+      }
+      hasTriedKeys = true;
+      Batch joined = byRadius.searchByEqualities(batch.take(rows), (long) (bySearch / PAIR_COST));
+      if (joined == null) {
+        return rows;
+      }
+      output.add(joined);
+      joinedByKeys = rows.length;
+      meter.count("nearest among equal keys", rows.length);
+      return new int[0];
     }
   }
 

@@ -1,4 +1,10 @@
 package org.geoquilt.join.nearest;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.Values;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +43,9 @@ final class NearestOrder {
   /** What a pair must satisfy besides; null if nothing. */
   final Evaluator ofPair;
 
+  /** The equalities of the condition between a probe and a row of the side that cannot fail. */
+  final Expr equalities;
+
   NearestOrder(NearestSearch plan) {
     this.plan = plan;
     List<Expr> keys = plan.keys();
@@ -63,7 +72,19 @@ final class NearestOrder {
                     conditions,
                     each -> Determinism.canPushTo(probe, each) && !Expressions.mayFail(each))));
     treatsProbesAlike = dependsOnPlaceAlone && !PlanBuilder.inputs(conditions).intersects(probe);
+    equalities =
+        Expr.and(
+            conditions.stream()
+                .filter(each -> !Expressions.mayFail(each) && !keysOf(each).left().isEmpty())
+                .toList());
     ofPair = conditions.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(conditions));
+  }
+
+  /** Returns the two sides of the equalities in a condition on a probe and a row of the side. */
+  JoinKeys keysOf(Expr condition) {
+    List<Type> probe = PlanBuilder.concat(plan.input().types(), NearestSearch.ADDED_COLUMNS);
+    Plan probes = new Values(probe, Batch.ofRows(probe, List.of()));
+    return JoinKeys.of(new Join(JoinKind.INNER, probes, plan.edge().side().asPlan(), condition));
   }
 
   /** Rows as the plan's expressions read them. None of those here reads the added columns. */

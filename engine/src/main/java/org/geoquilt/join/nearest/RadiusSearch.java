@@ -1,4 +1,11 @@
 package org.geoquilt.join.nearest;
+import org.geoquilt.expression.ir.Expr;
+import com.google.common.math.LongMath;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.Values;
+import org.geoquilt.operator.order.LimitOperator;
+import org.geoquilt.operator.hashjoin.HashJoin;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -43,7 +50,8 @@ final class RadiusSearch {
   /** No more neighbours than these are kept from one batch to the next. */
   private static final int MOST_SHARED = 4096;
 
-  private final NearestSearch plan;
+  private final NearestOrder order;
+private final NearestSearch plan;
   private final JoinContext task;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
@@ -58,7 +66,8 @@ final class RadiusSearch {
   /** The join follows the plan's edge. */
   RadiusSearch(
       NearestOrder order, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
-    plan = order.plan;
+    this.order = order;
+plan = order.plan;
     sharesAnswerOfNull = order.treatsProbesAlike && plan.count() <= MOST_SHARED;
     geometry = ExpressionCompiler.compile(plan.edge().probe().geometry());
     this.task = task;
@@ -107,6 +116,52 @@ final class RadiusSearch {
     return output(batch, row -> shares.test(row) ? ofNull : best.of(row));
   }
 
+  /**
+   * Compares each row with all that pass the condition's equalities, by a hash join. Returns the
+   * joined rows, or null if that makes more than so many pairs.
+   */
+  Batch searchByEqualities(Batch batch, long mostPairs) {
+    NearestHeaps best = new NearestHeaps(plan, batch.size(), memory);
+    Batch probes = probes(batch, RowNumbers.range(0, batch.size()), 0);
+    Plan side = withKeysOf(probes, plan.edge().side().asPlan());
+    List<Type> types = PlanBuilder.concat(plan.input().types(), NearestSearch.ADDED_COLUMNS);
+    Join byKeys = new Join(JoinKind.INNER, new Values(types, probes), side, order.equalities);
+    // Each row of the side is in some pair, so one that is cut off shows as too many pairs.
+    BatchSource rows = new LimitOperator(open(side), 0, LongMath.saturatedAdd(mostPairs, 1));
+    long count = 0;
+    try (BatchSource found =
+        new HashJoin(byKeys, BatchSource.of(List.of(probes)), rows, task.context, 0)) {
+      for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
+        count += pairs.size();
+        if (count > mostPairs) {
+          return null;
+        }
+        offer(pairs.take(condition.select(pairs)), best);
+      }
+    }
+    return output(batch, best::of);
+  }
+
+  /** Returns those of the side's rows that have the keys of some probe. */
+  private Plan withKeysOf(Batch probes, Plan side) {
+    JoinKeys equal = order.keysOf(order.equalities);
+    List<Type> types = equal.left().stream().map(Expr::type).toList();
+    List<Expr> given = PlanBuilder.columns(types, PlanBuilder.width(side));
+    List<Expr> terms = new ArrayList<>();
+    for (int key = 0; key < types.size(); key++) {
+      String symbol = equal.strict().contains(key) ? "=" : "is_not_distinct_from";
+      terms.add(new Expr.Call(symbol, List.of(equal.right().get(key), given.get(key)), Type.BOOLEAN));
+    }
+    Values keys = new Values(types, new Projection(equal.left()).apply(probes).flat());
+    return new Join(JoinKind.SEMI, side, keys, Expr.and(terms));
+  }
+
+  private BatchSource open(Plan ofSide) {
+    return plan.edge().side() instanceof JoinSide.IndexedSide
+        ? task.context.delegate(KeyRanges.ALL, ofSide)
+        : task.opener.apply(ofSide);
+  }
+
   private void searchWithin(Batch batch, int[] rows, double radius, NearestHeaps best) {
     try (BatchSource found = join.probeWith(BatchSource.of(List.of(probes(batch, rows, radius))))) {
       for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
@@ -139,13 +194,8 @@ final class RadiusSearch {
   }
 
   private void compareWithAll(Batch probes, NearestHeaps best) {
-    JoinSide side = plan.edge().side();
-    Plan whole = side.asPlan();
-    try (BatchSource all =
-        side instanceof JoinSide.IndexedSide
-            ? task.context.delegate(KeyRanges.ALL, whole)
-            : task.opener.apply(whole)) {
-      for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
+    try (BatchSource all = open(plan.edge().side().asPlan())) {
+for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
         for (int probe = 0; probe < probes.size(); probe++) {
           task.context.checkpoint();
           Batch pairs = beside(probes, probe, neighbours);

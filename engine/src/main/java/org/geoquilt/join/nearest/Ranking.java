@@ -41,6 +41,11 @@ final class Ranking {
   /** Those for which too few of all the rows that have a place did. */
   final IntArrayList exhausted = new IntArrayList();
 
+  /** How many pairs the condition was tested on, and how many of them passed. */
+  long tested;
+
+  long passed;
+
   private final NearestOrder order;
   private final Batch batch;
   private final Consumer<Batch> output;
@@ -241,7 +246,9 @@ final class Ranking {
               ? RowNumbers.range(0, firstLeft.length)
               : order.ofPair.select(
                   NearestOrder.pairs(batch, firstLeft, rows, RowNumbers.take(right, firstPairs)));
-      IntArrayList kept = new IntArrayList(passing.length);
+      tested += firstLeft.length;
+passed += passing.length;
+IntArrayList kept = new IntArrayList(passing.length);
       for (int group = 0, next = 0; group < groupEnds.size(); group++) {
         for (int at = groupStart(group); at < groupEnds.getInt(group); at++) {
           int probe = probes.getInt(at);

@@ -44,7 +44,7 @@ public final class StoredTableOperators {
               grouping, new StarPipeline(grouping, task), opener, context.memory());
       case BorderScan border -> BorderRows.open(border, context);
       case FragmentScan fragments -> GiantFragments.serve(fragments, context);
-      case NearestSearch search -> new NearestJoinOperator(search, task);
+      case NearestSearch search -> NearestJoinOperator.open(search, task);
       case SpatialExchange.Step step -> new SpatialExchangeOperators(context, opener).open(step);
       case HaloScan halo ->
           new HaloScanOperator(halo, () -> LookupSourceFactory.open(halo.edge(), task), context);

@@ -1,4 +1,5 @@
 package org.geoquilt.operator.factory;
+import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
@@ -116,7 +117,7 @@ public final class OperatorFactory {
       case WindowRange.Summary summary ->
           new RangeCarries(summary, context).summarize(open(summary.window().input()));
       case WindowRange range -> new WindowOperator(range, open(range.window().input()), context);
-      case Join join -> new HashJoin(join, open(join.left()), open(join.right()), context, 0);
+      case Join join -> hashJoin(join);
       case Aggregate whole -> HashAggregation.of(whole, open(whole.input()), context);
       case FinalAggregate last -> HashAggregation.of(last, open(last.input()), context);
       case PartialAggregate first when StarJoin.mayOccurIn(first.input()) -> extended(plan);
@@ -221,5 +222,11 @@ public final class OperatorFactory {
       }
     }
     return false;
+  }
+
+private BatchSource hashJoin(Join join) {
+    JoinMeter meter = new JoinMeter(() -> JoinMeter.nameOf(join), context);
+    BatchSource left = meter.firstInput(open(join.left()));
+    return meter.output(new HashJoin(join, left, meter.secondInput(open(join.right())), context, 0));
   }
 }

@@ -1,4 +1,9 @@
 package org.geoquilt.optimizer.explain;
+import java.util.function.Supplier;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
+import org.geoquilt.operator.JoinMeter;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
@@ -49,18 +54,53 @@ import org.geoquilt.tiling.Layout;
 /**
  * The text of EXPLAIN. It only reads the optimiser's decisions from the plan, and takes none. Rows
  * flow upwards, and the first input of a join streams through it.
- *
- * @param snapshot for the names and sizes of tables, and the number of tiles
- * @param countsTiles whether it tells how many tiles each stage visits
  */
-public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
+public final class PlanPrinter {
+  private final Snapshot snapshot;
+  private final boolean countsTiles;
+  private final Map<String, String> joins;
+
+  /** The names of the joins whose counts have been printed. */
+  private final Set<String> printed = new HashSet<>();
+
   public PlanPrinter(Snapshot snapshot) {
-    this(snapshot, true);
+    this(snapshot, true, Map.of());
+  }
+
+  /**
+   * Prepares to print one plan.
+   *
+   * @param snapshot for the names and sizes of tables, and the number of tiles
+   * @param countsTiles whether it tells how many tiles each stage visits
+   * @param joins what each join has done, by its {@link JoinMeter}'s name
+   */
+  public PlanPrinter(Snapshot snapshot, boolean countsTiles, Map<String, String> joins) {
+    this.snapshot = snapshot;
+    this.countsTiles = countsTiles;
+    this.joins = joins;
   }
 
   public List<String> lines(Plan plan) {
     ExplainNode root = step(plan);
-    return new ExplainNode("At the gateway", List.of(), List.of(root), root.columns()).lines();
+    List<String> lines =
+        new ExplainNode("At the gateway", List.of(), List.of(root), root.columns()).lines();
+    joins.forEach(
+        (name, line) -> {
+          if (!printed.contains(name)) {
+            lines.add("Added while running, " + name + ": " + line);
+          }
+        });
+    return lines;
+  }
+
+  /** Joins that are written alike share their counts. */
+  private List<String> actual(Supplier<String> join) {
+    String name = joins.isEmpty() ? "" : join.get();
+    if (!joins.containsKey(name)) {
+      return List.of();
+    }
+    return List.of(
+        (printed.add(name) ? "Actual: " : "Actual, together with a like join: ") + joins.get(name));
   }
 
   private ExplainNode step(Plan plan) {
@@ -77,7 +117,8 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
       ExplainNode input = inputs.getFirst();
       return new ExplainNode(input.title(), input.details(), input.inputs(), columns);
     }
-    return new ExplainNode(title(plan, names), details(plan, names), inputs, columns);
+    List<String> actual = plan instanceof Join join ? actual(() -> JoinMeter.nameOf(join)) : List.of();
+    return new ExplainNode(title(plan, names), concat(details(plan, names), actual), inputs, columns);
   }
 
   private String title(Plan plan, List<String> names) {
@@ -161,6 +202,10 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
   }
 
   private ExplainNode spatialJoin(ExplainNode input, JoinEdge edge) {
+    return spatialJoin(input, edge, () -> JoinMeter.nameOf(edge));
+  }
+
+  private ExplainNode spatialJoin(ExplainNode input, JoinEdge edge, Supplier<String> name) {
     ExplainNode side = side(edge.side());
     List<String> both = concat(input.columns(), side.columns());
     String distance =
@@ -176,7 +221,9 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
         kind(edge.kind())
             + " spatial join on "
             + ExpressionPrinter.of(edge.predicate().test(), operands),
-        concat(condition("Join filter", edge.residual(), both), describe(edge.strategy())),
+        concat(
+            concat(condition("Join filter", edge.residual(), both), describe(edge.strategy())),
+            actual(name)),
         List.of(input, side),
         edge.kind().outputsRight() ? both : input.columns());
   }
@@ -186,7 +233,7 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
     List<String> probes = concat(input.columns(), List.of("position", "radius"));
     ExplainNode joined =
         spatialJoin(
-            new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge());
+            new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge(), () -> JoinMeter.nameOf(search));
     List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
     String title = "%s, for the nearest %d".formatted(joined.title(), search.count());
     return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
@@ -238,7 +285,7 @@ public record PlanPrinter(Snapshot snapshot, boolean countsTiles) {
       case JoinSide.IndexedSide indexed ->
           column(indexed.scan(), indexed.scan().columns().getFirst());
       case JoinSide.BroadcastSide broadcast ->
-          ExpressionPrinter.of(broadcast.operand().geometry(), step(broadcast.rows()).columns());
+          ExpressionPrinter.of(broadcast.operand().geometry(), new PlanPrinter(snapshot).step(broadcast.rows()).columns());
     };
   }
 

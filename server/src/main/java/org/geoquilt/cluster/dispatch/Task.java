@@ -25,6 +25,7 @@ import org.geoquilt.rpc.RpcMethod;
  * @param expectedMillis its likely CPU time, which it adds to its worker's backlog
  * @param acknowledge whether the worker must say when it begins, so that its death counts against
  *     the task however soon it comes
+ * @param profiled whether the query is under EXPLAIN ANALYZE
  * @param unreached the workers that the query's gateway cannot reach
  */
 public record Task(
@@ -40,7 +41,8 @@ public record Task(
     KeyRanges ranges,
     double expectedMillis,
     boolean acknowledge,
-    Set<String> unreached)
+boolean profiled,
+Set<String> unreached)
     implements HasAttachments<Task> {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
@@ -80,6 +82,7 @@ public record Task(
         ranges,
         expectedMillis,
         acknowledge,
-        unreached);
+profiled,
+unreached);
   }
 }

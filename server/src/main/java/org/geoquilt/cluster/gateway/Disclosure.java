@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.gateway;
+import java.util.Map;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
@@ -48,10 +49,15 @@ public enum Disclosure {
 
   /** Returns the lines of EXPLAIN that may be shown for a distributed plan. */
   public List<String> explain(Plan plan, Snapshot snapshot) {
+    return explain(plan, snapshot, Map.of());
+  }
+
+  /** The same, with what its joins have done, if that may be shown too. */
+  List<String> explain(Plan plan, Snapshot snapshot, Map<String, String> joins) {
     return switch (this) {
       case NOTHING -> NO_PLAN;
-      case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false).lines(plan);
-      case EVERYTHING -> Optimizer.explain(plan, snapshot);
+      case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false, Map.of()).lines(plan);
+      case EVERYTHING -> new PlanPrinter(snapshot, /* countsTiles= */ true, joins).lines(plan);
     };
   }
 

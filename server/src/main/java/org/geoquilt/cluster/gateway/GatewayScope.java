@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.gateway;
+import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.collect.Sets;
 import java.lang.management.ManagementFactory;
@@ -251,6 +252,16 @@ public final class GatewayScope extends QueryScope {
 
   void startProfile() {
     profile = new StageProfile(meter());
+  }
+
+  @Override
+  public boolean isProfiled() {
+    return profile != null;
+  }
+
+  /** Returns what each join has done so far, by its name. */
+  Map<String, String> joinLines() {
+    return JoinMeter.describe(meter().read().joined());
   }
 
   List<String> profileLines() {

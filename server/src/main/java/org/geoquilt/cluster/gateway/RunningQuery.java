@@ -192,7 +192,8 @@ final class RunningQuery implements Query, QueryLog.Entry {
 
   @Override
   public List<String> explain(Disclosure shown) {
-    return PlanBuilder.concat(shown.explain(plan, request.snapshot()), scope.profileLines());
+    return PlanBuilder.concat(
+        shown.explain(plan, request.snapshot(), scope.joinLines()), scope.profileLines());
   }
 
   @Override

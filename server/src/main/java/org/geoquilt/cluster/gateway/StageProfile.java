@@ -1,4 +1,5 @@
 package org.geoquilt.cluster.gateway;
+import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
@@ -54,12 +55,10 @@ final class StageProfile {
                       most(workers, each -> each.cpuNanos() / 1_000_000, " ms"),
                       most(usage.nodes(), NodeUsage::bytes, ""),
                       most(workers, NodeUsage::peakMemoryBytes, " bytes")));
-          if (!usage.joined().isEmpty()) {
-            lines.add(
-                "  Rows joined by "
-                    + Joiner.on("; ")
-                        .withKeyValueSeparator(": ")
-                        .join(new TreeMap<>(usage.joined())));
+          Map<String, Long> ways = new TreeMap<>(usage.joined());
+          ways.keySet().removeIf(JoinMeter::isOfOneJoin);
+          if (!ways.isEmpty()) {
+            lines.add("  Rows joined by " + Joiner.on("; ").withKeyValueSeparator(": ").join(ways));
           }
         });
     return lines;

@@ -63,7 +63,12 @@ record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
   }
 
   @Override
-  public void count(String way, long rows) {
+public boolean isProfiled() {
+return task.isProfiled();
+}
+
+@Override
+public void count(String way, long rows) {
     task.count(way, rows);
   }
 

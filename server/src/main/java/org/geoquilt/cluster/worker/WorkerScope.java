@@ -326,4 +326,9 @@ final class WorkerScope extends QueryScope {
   public <T> T idle(Supplier<T> wait) {
     return Checkpoint.suspended(() -> handle.idle(wait));
   }
+
+@Override
+public boolean isProfiled() {
+return task.profiled();
+}
 }
