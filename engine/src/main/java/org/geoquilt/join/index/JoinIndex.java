@@ -334,12 +334,16 @@ public final class JoinIndex extends DerivedDataCache.Index {
     return spilled;
   }
 
+  /** Returns a box around so many rows from the start of a block on. */
+  static Box boundsOf(Segment probes, int from, int rows) {
+    return SegmentIndex.of(probes)
+        .runs
+        .boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(from + rows, Segment.RUN_ROWS));
+  }
+
   private static boolean anyShapeNear(Segment probes, int from, int rows, Segment shapes) {
-    Box block =
-        SegmentIndex.of(probes)
-            .runs
-            .boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(from + rows, Segment.RUN_ROWS));
-    return SegmentIndex.of(shapes)
+    Box block = boundsOf(probes, from, rows);
+return SegmentIndex.of(shapes)
         .runs
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));
   }

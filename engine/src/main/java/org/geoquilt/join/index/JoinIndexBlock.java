@@ -61,7 +61,11 @@ public final class JoinIndexBlock {
     return this;
   }
 
-  /** Returns its pairs whose points lie in one part of their shapes, or null if it cannot tell. */
+  boolean isAllInterior() {
+return isAllInterior;
+}
+
+/** Returns its pairs whose points lie in one part of their shapes, or null if it cannot tell. */
   JoinIndexBlock narrowedTo(Where where) {
     if (!isAllInterior && !isEmpty) {
       return null;

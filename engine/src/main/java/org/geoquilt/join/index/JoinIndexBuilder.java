@@ -1,4 +1,6 @@
 package org.geoquilt.join.index;
+import java.util.function.Predicate;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -39,11 +41,14 @@ final class JoinIndexBuilder {
   private final Runnable checkpoint;
   private final JoinIndexBlock.Builder block;
   private final IntArrayList found = new IntArrayList();
-  private int visited;
+  /** The only rows of the shapes that are wanted, ascending; null for all. */
+private IntList among;
+
+private int visited;
   private int pairs;
   private boolean hopeless;
 
-  /** For some consecutive rows of a segment of probes. */
+  /** For some rows of a segment of probes, which must be consecutive if they are points. */
   JoinIndexBuilder(
       Segment segment,
       int[] rows,
@@ -72,6 +77,21 @@ final class JoinIndexBuilder {
     return hopeless ? null : block.build().allInterior(points != null && !points.hasMetAnEdge());
   }
 
+  /** The same for some of the shapes, whose rows ascend. */
+  JoinIndexBlock findAmong(IntList shapeRows) {
+    among = shapeRows;
+    return find();
+  }
+
+  private void visitAmong(Predicate<Box> test, SegmentIndex.RowVisitor visitor) {
+    for (int row : among.toIntArray()) {
+      Box box = SegmentIndex.box(shapes, row);
+      if (!box.isEmpty() && test.test(box)) {
+        visitor.visit(row, box);
+      }
+    }
+  }
+
   private void findForPoints(PointTree points) {
     BitSet foreign = pointsOfOtherKeys();
     SegmentIndex index = SegmentIndex.of(shapes);
@@ -86,8 +106,11 @@ final class JoinIndexBuilder {
             finish(row);
           }
         };
-    index.searchRuns(
-        shapes,
+    if (among != null) {
+visitAmong(points::mayTouch, test);
+return;
+}
+index.searchRuns(shapes,
         points::mayTouch,
         run ->
             SegmentIndex.searchRun(shapes, run, points.mayTouchWithin(index.runs.leaf(run)), test));
@@ -136,11 +159,7 @@ final class JoinIndexBuilder {
           return prepared[probe];
         };
     IntArrayList near = new IntArrayList();
-    SegmentIndex.of(shapes)
-        .search(
-            shapes,
-            tree::touches,
-            (row, box) -> {
+    SegmentIndex.RowVisitor test = (row, box) -> {
               near.clear();
               tree.search(
                   box,
@@ -156,9 +175,12 @@ final class JoinIndexBuilder {
               PreparedShape shape = near.isEmpty() ? null : start(row, box);
               if (shape != null) {
                 near.forEach(probe -> addIfMeets(prepared[probe], shape, probe));
-                finish(row);
-              }
-            });
+                finish(row); } };
+    if (among == null) {
+      SegmentIndex.of(shapes).search(shapes, tree::touches, test);
+    } else {
+      visitAmong(tree::touches, test);
+    }
   }
 
   private void addIfMeets(PreparedShape own, PreparedShape shape, int probe) {

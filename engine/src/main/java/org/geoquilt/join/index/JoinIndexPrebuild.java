@@ -1,4 +1,8 @@
 package org.geoquilt.join.index;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import java.util.Collection;
 import java.util.List;
@@ -61,11 +65,8 @@ public final class JoinIndexPrebuild {
             probes, shapes, new JoinIndex.Kind(Where.ANYWHERE, JoinIndex.Pairs.ALL), cache);
     int from = block << all.blockShift;
     int to = Math.min(probes.rows(), from + (1 << all.blockShift));
-    Box bounds =
-        SegmentIndex.of(probes)
-            .runs
-            .boundsOfLeaves(from / Segment.RUN_ROWS, Math.ceilDiv(to, Segment.RUN_ROWS));
-    if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
+    Box bounds = JoinIndex.boundsOf(probes, from, to - from);
+if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
       all.adopt(block, covered);
     }
     all.buildAhead(block, probes, shapes, checkpoint);
@@ -84,30 +85,73 @@ public final class JoinIndexPrebuild {
       Collection<Segment> others,
       DerivedDataCache cache,
       Runnable checkpoint) {
-    CarriedBlocks carried = new CarriedBlocks(heir, List.copyOf(old), cache, checkpoint);
+    inherit(heir, old, others, false, cache, checkpoint);
+  }
+
+  /**
+   * The same, and if asked to also what was built ahead, since carrying that costs far less than
+   * building it ahead again.
+   */
+  public static void inherit(
+      Segment heir,
+      Collection<Segment> old,
+      Collection<Segment> others,
+      boolean alsoUnused,
+      DerivedDataCache cache,
+      Runnable checkpoint) {
+    Map<JoinIndex, Legacy> legacies = new LinkedHashMap<>();
     for (PairIndex pair : cache.indexesOf(old)) {
       Segment probes = old.contains(pair.one()) ? heir : pair.one();
       Segment shapes = old.contains(pair.other()) ? heir : pair.other();
       if (pair.index() instanceof JoinIndex index
-          && index.asked
+          && (index.asked || alsoUnused)
+          && index.mayHavePairs()
           && (old.size() == 1 || !areBothShortLived(probes, shapes))
-          && (probes.equals(heir) || shapes.equals(heir))
           && (probes.equals(heir) || others.contains(probes))
           && (shapes.equals(heir) || others.contains(shapes))
           && areAlike(probes, pair.one())
           && areAlike(shapes, pair.other())) {
         JoinIndex next = JoinIndex.of(probes, shapes, index.kind, cache);
-        next.asked = true;
-        for (int block : blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)) {
-          checkpoint.run();
-          if (next.onHeap(block) == null) {
-            JoinIndexBlock pairs = carried.make(probes, shapes, index.kind, block);
-            if (pairs != null) {
-              next.adopt(block, pairs);
-            }
-          }
-          next.rebuild(block, probes, shapes, checkpoint);
+        Legacy legacy = legacies.computeIfAbsent(next, _ -> new Legacy(next, probes, shapes));
+        int[] blocks =
+            probes.equals(heir)
+                ? blocksAt(index.builtKeys(pair.one()), probes, next.blockShift)
+                : index.builtBlocks();
+        Arrays.stream(blocks).forEach((index.asked ? legacy.used : legacy.unused)::set);
+        if (index.asked) {
+          next.asked = true;
         }
+      }
+    }
+    CarriedBlocks carried = new CarriedBlocks(heir, List.copyOf(old), cache, checkpoint);
+    BitSet blocks = new BitSet();
+    legacies.values().forEach(legacy -> List.of(legacy.used, legacy.unused).forEach(blocks::or));
+    // The indexes of one block of the heir share the search for its rows' origins.
+    for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
+      for (Legacy legacy : legacies.values()) {
+        legacy.pass(block, carried, cache, checkpoint);
+      }
+    }
+  }
+
+  /** An index of an heir, with the blocks that it gets. */
+  private record Legacy(JoinIndex index, Segment probes, Segment shapes, BitSet used, BitSet unused) {
+    Legacy(JoinIndex index, Segment probes, Segment shapes) {
+      this(index, probes, shapes, new BitSet(), new BitSet());
+    }
+
+    void pass(int block, CarriedBlocks carried, DerivedDataCache cache, Runnable checkpoint) {
+      if (!(used.get(block) || (unused.get(block) && cache.hasRoomToSpare()))
+          || index.onHeap(block) != null) {
+        return;
+      }
+      checkpoint.run();
+      JoinIndexBlock pairs = carried.make(probes, shapes, index.kind, block);
+      if (pairs != null) {
+        index.adopt(block, pairs);
+      }
+      if (used.get(block)) {
+        index.rebuild(block, probes, shapes, checkpoint);
       }
     }
   }

@@ -1,4 +1,6 @@
 package org.geoquilt.join.index;
+import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.geometry.EdgeChains;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
@@ -167,6 +169,44 @@ class JoinIndexTest {
       }
     }
     assertThat(carriedBlocks).isGreaterThan(briefOrFull(20, 100));
+  }
+
+  @Test
+  void testShapesOnTheBordersOfSourcesAreCarried() {
+int carriedTrials = 0;
+    for (int trial = 0; trial < briefOrFull(12, 100); trial++) {
+      RandomTable table = new RandomTable(3, random, this::indexableShape, trial % 6 == 0 ? 300 : 30);
+      long[] keys = table.homeKeys().toArray();
+      long[] borders = random.ints(3, 0, keys.length).mapToLong(at -> keys[at]).sorted().toArray();
+      KeyRanges middle = KeyRanges.of(borders[0], borders[1] + 1);
+      List<Segment> sources =
+          table.parts.stream()
+              .flatMap(part -> Stream.of(part.covering(middle), part.covering(KeyRanges.ALL.minus(middle))))
+              .toList();
+      // In every other trial the merge draws a new border, through strays.
+      KeyRanges kept = trial % 2 == 0 ? KeyRanges.ALL : KeyRanges.of(0, borders[2] + 1);
+      Segment merged = merge(sources, kept);
+      Segment others = segment(new RandomTable(4, random, this::indexableShape, 30));
+      for (JoinIndex.Pairs pairs : JoinIndex.Pairs.values()) {
+        JoinIndex.Kind kind = new JoinIndex.Kind(Where.ANYWHERE, pairs);
+        if (Stream.concat(sources.stream(), Stream.of(merged, others))
+            .allMatch(each -> !each.onlyPoints() && each.rows() > 0)) {
+          assertThat(compareCarried(merged, sources, merged, merged, kind)).isPositive();
+          assertThat(compareCarried(merged, sources, merged, others, kind)).isPositive();
+          assertThat(compareCarried(merged, sources, others, merged, kind)).isPositive();
+          assertThat(compareCarried(merged, sources, points, merged, kind)).isPositive();
+          carriedTrials++;
+        }
+      }
+    }
+    assertThat(carriedTrials).isGreaterThan(8);
+  }
+
+  private Geometry indexableShape() {
+    return Stream.generate(shapes::shape)
+        .filter(shape -> shape.getDimension() > 0 && !shape.isEmpty() && EdgeChains.suit(shape))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns how many blocks could be carried. */

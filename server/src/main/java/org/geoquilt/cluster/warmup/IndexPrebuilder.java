@@ -71,14 +71,16 @@ final class IndexPrebuilder {
               .flatMap(other -> other.strata().stream())
               .toList();
       List<Segment> old = sources.stream().flatMap(source -> source.strata().stream()).toList();
+      boolean buildsAhead =
+          store.bytes() >= SlowStart.LEAST_STORED_BYTES
+              && merged.rows() >= LEAST_ROWS
+              && store.layers().partsOf(storage).stream()
+                  .flatMap(part -> refs.files(part.id()).stream())
+                  .allMatch(other -> other.rows() <= largest.rows());
       for (Segment heir : merged.strata()) {
-        JoinIndexPrebuild.inherit(heir, old, others, cache, pause);
+        JoinIndexPrebuild.inherit(heir, old, others, buildsAhead, cache, pause);
       }
-      if (store.bytes() >= SlowStart.LEAST_STORED_BYTES
-          && merged.rows() >= LEAST_ROWS
-          && store.layers().partsOf(storage).stream()
-              .flatMap(part -> refs.files(part.id()).stream())
-              .allMatch(other -> other.rows() <= largest.rows())) {
+      if (buildsAhead) {
         Snapshot snapshot = latest.get();
         LikelyJoins joins =
             LikelyJoins.of(
