@@ -1,5 +1,4 @@
 package org.geoquilt.join;
-import org.geoquilt.operator.JoinMeter;
 
 import static org.geoquilt.join.ProbeSubsets.firstAlike;
 import static org.geoquilt.join.ProbeSubsets.ofSome;
@@ -44,6 +43,7 @@ import org.geoquilt.join.probe.WindowRegion;
 import org.geoquilt.join.remote.RemotePointProber;
 import org.geoquilt.join.remote.RemoteProber;
 import org.geoquilt.join.remote.RemoteTasks;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.plan.Determinism;

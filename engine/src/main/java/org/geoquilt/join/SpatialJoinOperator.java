@@ -1,5 +1,4 @@
 package org.geoquilt.join;
-import org.geoquilt.operator.JoinMeter;
 
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ import org.geoquilt.join.probe.JoinIndexes;
 import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.remote.ProbeCoalescer;
 import org.geoquilt.join.remote.RemoteTasks;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.operator.hashjoin.JoinOutput;
@@ -50,7 +50,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   private final RemoteTasks remoteTasks;
   private final ProbeDispatcher dispatcher;
   private final JoinOutput joinOutput;
-private final JoinMeter meter;
+  private final JoinMeter meter;
   private final Map<Metric, Neighbourhood> neighbourhoods = new EnumMap<>(Metric.class);
   private final Map<Segment, Boolean> windowed = new HashMap<>();
   private LookupSource side;
@@ -61,9 +61,10 @@ private final JoinMeter meter;
     this.task = task;
     TaskContext context = task.context;
     meter = new JoinMeter(() -> JoinMeter.nameOf(plan), context);
-joinIndexes = new JoinIndexes(context);
+    joinIndexes = new JoinIndexes(context);
     remoteTasks = new RemoteTasks(context);
-    dispatcher = new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, meter, task);
+    dispatcher =
+        new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, meter, task);
     joinOutput =
         new JoinOutput(plan.kind(), plan.side().types(), plan.residual(), context::checkpoint);
   }

@@ -80,7 +80,9 @@ public interface TaskContext extends OperatorContext {
     return WorkTrace.NONE;
   }
 
-  /** Whether the query is under EXPLAIN ANALYZE, so that each join has a {@link JoinMeter} to feed. */
+  /**
+   * Whether the query is under EXPLAIN ANALYZE, so that each join has a {@link JoinMeter} to feed.
+   */
   default boolean isProfiled() {
     return false;
   }

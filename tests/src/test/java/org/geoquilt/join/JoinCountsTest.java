@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
-import org.geoquilt.session.SqlClient;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -61,7 +61,8 @@ class JoinCountsTest {
     String joined = analyst.run("SELECT count(*) FROM " + both).getFirst();
     List<String> plan = analyst.run("EXPLAIN ANALYZE SELECT s.id, p.id FROM " + both);
     assertThat(actual(plan, "Inner join on"))
-        .containsPattern(read + " rows in, " + joined + " rows out, [0-9.]+ ms; rows of the second");
+        .containsPattern(
+            read + " rows in, " + joined + " rows out, [0-9.]+ ms; rows of the second");
     assertThat(actual(plan, "Left spatial join"))
         .containsPattern(" rows out, [0-9.]+ ms; (join index|point search) \\d+");
     assertThat(plan).noneMatch(line -> line.contains("Added while running"));
@@ -78,7 +79,7 @@ class JoinCountsTest {
         ALTER TABLE nest ENABLE ROW LEVEL SECURITY;
         CREATE POLICY few ON nest USING (id < 100)""");
     try (SqlClient visitor = new SqlClient(cluster.connect())) {
-visitor.run("SET ROLE visitor");
+      visitor.run("SET ROLE visitor");
       for (String table : List.of("nest", "mast")) {
         assertThat(
                 visitor.run(
@@ -92,12 +93,15 @@ visitor.run("SET ROLE visitor");
 
   @Test
   void testNearestSearchTurnsToKeysOnlyIfTheyDoNotFollowPlaces() throws SQLException {
-    for (String key : List.of("s.tag = m.tag", "s.zone = m.zone", "s.tag = m.tag AND s.id > m.id")) {
+    for (String key :
+        List.of("s.tag = m.tag", "s.zone = m.zone", "s.tag = m.tag AND s.id > m.id")) {
       String query = NEAREST.formatted(key);
       String plain = NEAREST.formatted(key.replace("= m.", "= 0 + m."));
       assertThat(analyst.run(query)).hasSizeGreaterThan(100).isEqualTo(analyst.run(plain));
       String counts = actual(analyst.run("EXPLAIN ANALYZE " + query), "for the nearest");
-      assertThat(counts.contains("nearest among equal keys")).as(counts).isEqualTo(key.contains("tag"));
+      assertThat(counts.contains("nearest among equal keys"))
+          .as(counts)
+          .isEqualTo(key.contains("tag"));
     }
   }
 }

@@ -1,14 +1,4 @@
 package org.geoquilt.join.index;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.scan.BlockRows;
-import org.geoquilt.scan.SegmentIndex;
-import org.geoquilt.geometry.SpatialForm;
-import org.geoquilt.geometry.PackedRTree;
-import org.geoquilt.geometry.Box;
-import org.geoquilt.join.index.RowOrigins.Copy;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 
 import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,12 +6,21 @@ import it.unimi.dsi.fastutil.ints.IntComparators;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.PackedRTree;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.index.RowOrigins.Copy;
 import org.geoquilt.operator.key.PairCoder;
 import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.storage.Segment;
 
 /**
@@ -100,7 +99,9 @@ final class CarriedBlocks {
         copy ->
             opened.computeIfAbsent(
                 new Copy(copy.source(), copy.row() >> shift),
-                first -> made.open(first.row(), make(sources.get(copy.source()), shapes, kind, first.row())));
+                first ->
+                    made.open(
+                        first.row(), make(sources.get(copy.source()), shapes, kind, first.row())));
     OpenBlock[] open = new OpenBlock[sources.size()];
     for (int probe = 0, row = run.first(); probe < made.listOfProbe.length; probe++, row++) {
       int source = run.sources()[probe];
@@ -140,12 +141,14 @@ final class CarriedBlocks {
       if (block == null) {
         return null;
       }
-      addMatches(block.pairs, copy.row() - (block.number << JoinIndex.blockShiftOf(merged)), matches);
+      addMatches(
+          block.pairs, copy.row() - (block.number << JoinIndex.blockShiftOf(merged)), matches);
     }
     return matches;
   }
 
-  private JoinIndexBuilder builder(Segment probes, int[] rows, Segment shapes, JoinIndex.Kind kind) {
+  private JoinIndexBuilder builder(
+      Segment probes, int[] rows, Segment shapes, JoinIndex.Kind kind) {
     return new JoinIndexBuilder(probes, rows, shapes, kind, cache, checkpoint);
   }
 
@@ -190,7 +193,8 @@ final class CarriedBlocks {
         }
       }
     }
-    Box[] boxes = strays.intStream().mapToObj(row -> SegmentIndex.box(merged, row)).toArray(Box[]::new);
+    Box[] boxes =
+        strays.intStream().mapToObj(row -> SegmentIndex.box(merged, row)).toArray(Box[]::new);
     return new Destinations(rows, strays.toIntArray(), PackedRTree.over(boxes));
   }
 
@@ -220,7 +224,8 @@ final class CarriedBlocks {
     int first = block << JoinIndex.blockShiftOf(probes);
     IntArrayList near = new IntArrayList();
     if (moved.strays.length > 0) {
-      moved.boxes.search(JoinIndex.boundsOf(probes, first, count), at -> near.add(moved.strays[at]));
+      moved.boxes.search(
+          JoinIndex.boundsOf(probes, first, count), at -> near.add(moved.strays[at]));
     }
     return near.isEmpty()
         ? JoinIndexBlock.NONE
@@ -253,7 +258,10 @@ final class CarriedBlocks {
     return made.finish();
   }
 
-  /** A block's pairs with one source of the shapes, and the merged row for each of its rows; null if they are merged rows. */
+  /**
+   * A block's pairs with one source of the shapes, and the merged row for each of its rows; null if
+   * they are merged rows.
+   */
   private record Share(JoinIndexBlock pairs, int[] destinations) {
     void addMatches(int probe, IntArrayList rows) {
       int list = pairs.listOf(probe);
@@ -272,7 +280,7 @@ final class CarriedBlocks {
       int list = pairs.listOf(offset);
       if (renumbered[list] == 0) {
         renumbered[list] = 1 + made.numberOf(addMatches(pairs, offset, new IntArrayList()));
-}
+      }
       return (char) (renumbered[list] - 1);
     }
   }
@@ -280,7 +288,7 @@ final class CarriedBlocks {
   /** The block that is being made, with its distinct lists so far. */
   private static final class NewBlock {
     final char[] listOfProbe;
-boolean isAllInterior;
+    boolean isAllInterior;
     private final IntArrayList starts = IntArrayList.of(0);
     private final IntArrayList shapes = new IntArrayList();
     private final Object2IntOpenHashMap<IntArrayList> numbers = new Object2IntOpenHashMap<>();
@@ -289,7 +297,7 @@ boolean isAllInterior;
       int shift = JoinIndex.blockShiftOf(probes);
       listOfProbe = new char[Math.min(1 << shift, probes.rows() - (block << shift))];
       numbers.defaultReturnValue(-1);
-isAllInterior = probes.onlyPoints();
+      isAllInterior = probes.onlyPoints();
     }
 
     /** Takes in a source's block, unless that is null. */
@@ -316,7 +324,8 @@ isAllInterior = probes.onlyPoints();
       }
       return pairs > JoinIndexBuilder.MOST_PAIRS
           ? null
-          : JoinIndexBlock.of(listOfProbe, starts.toIntArray(), shapes.toIntArray()).allInterior(isAllInterior);
+          : JoinIndexBlock.of(listOfProbe, starts.toIntArray(), shapes.toIntArray())
+              .allInterior(isAllInterior);
     }
   }
 }

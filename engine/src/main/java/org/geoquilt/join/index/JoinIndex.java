@@ -343,7 +343,7 @@ public final class JoinIndex extends DerivedDataCache.Index {
 
   private static boolean anyShapeNear(Segment probes, int from, int rows, Segment shapes) {
     Box block = boundsOf(probes, from, rows);
-return SegmentIndex.of(shapes)
+    return SegmentIndex.of(shapes)
         .runs
         .any(block, run -> SegmentIndex.searchRun(shapes, run, block::intersects, (_, _) -> {}));
   }

@@ -62,10 +62,10 @@ public final class JoinIndexBlock {
   }
 
   boolean isAllInterior() {
-return isAllInterior;
-}
+    return isAllInterior;
+  }
 
-/** Returns its pairs whose points lie in one part of their shapes, or null if it cannot tell. */
+  /** Returns its pairs whose points lie in one part of their shapes, or null if it cannot tell. */
   JoinIndexBlock narrowedTo(Where where) {
     if (!isAllInterior && !isEmpty) {
       return null;

@@ -1,11 +1,11 @@
 package org.geoquilt.join.index;
-import java.util.function.Predicate;
-import it.unimi.dsi.fastutil.ints.IntList;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PackedRTree;
@@ -41,10 +41,11 @@ final class JoinIndexBuilder {
   private final Runnable checkpoint;
   private final JoinIndexBlock.Builder block;
   private final IntArrayList found = new IntArrayList();
-  /** The only rows of the shapes that are wanted, ascending; null for all. */
-private IntList among;
 
-private int visited;
+  /** The only rows of the shapes that are wanted, ascending; null for all. */
+  private IntList among;
+
+  private int visited;
   private int pairs;
   private boolean hopeless;
 
@@ -107,10 +108,11 @@ private int visited;
           }
         };
     if (among != null) {
-visitAmong(points::mayTouch, test);
-return;
-}
-index.searchRuns(shapes,
+      visitAmong(points::mayTouch, test);
+      return;
+    }
+    index.searchRuns(
+        shapes,
         points::mayTouch,
         run ->
             SegmentIndex.searchRun(shapes, run, points.mayTouchWithin(index.runs.leaf(run)), test));
@@ -159,23 +161,26 @@ index.searchRuns(shapes,
           return prepared[probe];
         };
     IntArrayList near = new IntArrayList();
-    SegmentIndex.RowVisitor test = (row, box) -> {
-              near.clear();
-              tree.search(
-                  box,
-                  probe -> {
-                    PreparedShape own =
-                        boxes[probe].isEmpty() || !isOwnPair(probe, boxes[probe], row, box)
-                            ? null
-                            : probeShape.apply(probe);
-                    if (own != null && own.mayTouch(box)) {
-                      near.add(probe);
-                    }
-                  });
-              PreparedShape shape = near.isEmpty() ? null : start(row, box);
-              if (shape != null) {
-                near.forEach(probe -> addIfMeets(prepared[probe], shape, probe));
-                finish(row); } };
+    SegmentIndex.RowVisitor test =
+        (row, box) -> {
+          near.clear();
+          tree.search(
+              box,
+              probe -> {
+                PreparedShape own =
+                    boxes[probe].isEmpty() || !isOwnPair(probe, boxes[probe], row, box)
+                        ? null
+                        : probeShape.apply(probe);
+                if (own != null && own.mayTouch(box)) {
+                  near.add(probe);
+                }
+              });
+          PreparedShape shape = near.isEmpty() ? null : start(row, box);
+          if (shape != null) {
+            near.forEach(probe -> addIfMeets(prepared[probe], shape, probe));
+            finish(row);
+          }
+        };
     if (among == null) {
       SegmentIndex.of(shapes).search(shapes, tree::touches, test);
     } else {

@@ -1,18 +1,17 @@
 package org.geoquilt.join.index;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.operator.memory.DerivedDataCache.PairIndex;
-import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.storage.Segment;
 
 /** Speculative indexing: builds {@link JoinIndex}es for intersection before a query has asked. */
@@ -66,7 +65,7 @@ public final class JoinIndexPrebuild {
     int from = block << all.blockShift;
     int to = Math.min(probes.rows(), from + (1 << all.blockShift));
     Box bounds = JoinIndex.boundsOf(probes, from, to - from);
-if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
+    if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains(bounds)) {
       all.adopt(block, covered);
     }
     all.buildAhead(block, probes, shapes, checkpoint);
@@ -135,7 +134,8 @@ if (all.onHeap(block) == null && !bounds.isEmpty() && shapes.coverage().contains
   }
 
   /** An index of an heir, with the blocks that it gets. */
-  private record Legacy(JoinIndex index, Segment probes, Segment shapes, BitSet used, BitSet unused) {
+  private record Legacy(
+      JoinIndex index, Segment probes, Segment shapes, BitSet used, BitSet unused) {
     Legacy(JoinIndex index, Segment probes, Segment shapes) {
       this(index, probes, shapes, new BitSet(), new BitSet());
     }

@@ -127,7 +127,8 @@ final class RowOrigins {
     boolean lacksSome =
         reaches(row, missing)
             && (merged.form(row) != SpatialForm.GIANT
-                || merged.fragments(row).stream().anyMatch(each -> missing.intersects(each.cell())));
+                || merged.fragments(row).stream()
+                    .anyMatch(each -> missing.intersects(each.cell())));
     return lacksSome || reaches(row, covered.minus(merged.coverage())) ? List.of() : copies;
   }
 

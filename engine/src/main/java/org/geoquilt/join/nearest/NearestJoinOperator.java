@@ -1,6 +1,4 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.operator.JoinMeter;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -17,6 +15,7 @@ import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.Metric;
@@ -25,6 +24,7 @@ import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.join.halo.Neighbourhood;
 import org.geoquilt.join.halo.Places;
 import org.geoquilt.join.halo.Surroundings;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinSide;
@@ -56,7 +56,9 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** Of all the neighbours that are kept at once, unless one row has more. */
   private static final long MOST_ENTRIES = 1 << 16;
 
-  /** What scanning a row and ranking a pair with equal keys cost, if a search's candidate costs 1. */
+  /**
+   * What scanning a row and ranking a pair with equal keys cost, if a search's candidate costs 1.
+   */
   private static final double SCAN_COST = 0.1;
 
   private static final double PAIR_COST = 0.25;
@@ -64,7 +66,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   private final NearestSearch plan;
   private final JoinContext task;
   private final JoinMeter meter;
-private final BatchSource input;
+  private final BatchSource input;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
   private final NearestOrder order;

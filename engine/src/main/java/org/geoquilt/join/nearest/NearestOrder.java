@@ -1,14 +1,9 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.Values;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.operator.hashjoin.JoinKeys;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.Vector;
@@ -18,10 +13,15 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.spatial.DistanceFunction;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.operator.key.RowComparator;
 import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.NearestSearch;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Values;
 
 /** The expressions of a {@link NearestSearch}, compiled for ranking the pairs of many probes. */
 final class NearestOrder {

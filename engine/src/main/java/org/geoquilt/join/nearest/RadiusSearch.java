@@ -1,12 +1,6 @@
 package org.geoquilt.join.nearest;
-import org.geoquilt.expression.ir.Expr;
-import com.google.common.math.LongMath;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.Values;
-import org.geoquilt.operator.order.LimitOperator;
-import org.geoquilt.operator.hashjoin.HashJoin;
-import org.geoquilt.operator.hashjoin.JoinKeys;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,18 +17,24 @@ import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.spatial.DistanceFunction;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.operator.Projection;
+import org.geoquilt.operator.hashjoin.HashJoin;
+import org.geoquilt.operator.hashjoin.JoinKeys;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.operator.order.LimitOperator;
+import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Values;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -51,7 +51,7 @@ final class RadiusSearch {
   private static final int MOST_SHARED = 4096;
 
   private final NearestOrder order;
-private final NearestSearch plan;
+  private final NearestSearch plan;
   private final JoinContext task;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
@@ -67,7 +67,7 @@ private final NearestSearch plan;
   RadiusSearch(
       NearestOrder order, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
     this.order = order;
-plan = order.plan;
+    plan = order.plan;
     sharesAnswerOfNull = order.treatsProbesAlike && plan.count() <= MOST_SHARED;
     geometry = ExpressionCompiler.compile(plan.edge().probe().geometry());
     this.task = task;
@@ -150,7 +150,8 @@ plan = order.plan;
     List<Expr> terms = new ArrayList<>();
     for (int key = 0; key < types.size(); key++) {
       String symbol = equal.strict().contains(key) ? "=" : "is_not_distinct_from";
-      terms.add(new Expr.Call(symbol, List.of(equal.right().get(key), given.get(key)), Type.BOOLEAN));
+      terms.add(
+          new Expr.Call(symbol, List.of(equal.right().get(key), given.get(key)), Type.BOOLEAN));
     }
     Values keys = new Values(types, new Projection(equal.left()).apply(probes).flat());
     return new Join(JoinKind.SEMI, side, keys, Expr.and(terms));
@@ -195,7 +196,7 @@ plan = order.plan;
 
   private void compareWithAll(Batch probes, NearestHeaps best) {
     try (BatchSource all = open(plan.edge().side().asPlan())) {
-for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
+      for (Batch neighbours = all.next(); neighbours != null; neighbours = all.next()) {
         for (int probe = 0; probe < probes.size(); probe++) {
           task.context.checkpoint();
           Batch pairs = beside(probes, probe, neighbours);

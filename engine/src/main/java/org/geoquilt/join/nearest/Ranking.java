@@ -247,8 +247,8 @@ final class Ranking {
               : order.ofPair.select(
                   NearestOrder.pairs(batch, firstLeft, rows, RowNumbers.take(right, firstPairs)));
       tested += firstLeft.length;
-passed += passing.length;
-IntArrayList kept = new IntArrayList(passing.length);
+      passed += passing.length;
+      IntArrayList kept = new IntArrayList(passing.length);
       for (int group = 0, next = 0; group < groupEnds.size(); group++) {
         for (int at = groupStart(group); at < groupEnds.getInt(group); at++) {
           int probe = probes.getInt(at);

@@ -1,5 +1,4 @@
 package org.geoquilt.operator.factory;
-import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
@@ -18,6 +17,7 @@ import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.function.SessionCallback;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.GenerateOperator;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.PacedOperator;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.TaskContext;
@@ -224,9 +224,10 @@ public final class OperatorFactory {
     return false;
   }
 
-private BatchSource hashJoin(Join join) {
+  private BatchSource hashJoin(Join join) {
     JoinMeter meter = new JoinMeter(() -> JoinMeter.nameOf(join), context);
     BatchSource left = meter.firstInput(open(join.left()));
-    return meter.output(new HashJoin(join, left, meter.secondInput(open(join.right())), context, 0));
+    return meter.output(
+        new HashJoin(join, left, meter.secondInput(open(join.right())), context, 0));
   }
 }

@@ -1,14 +1,13 @@
 package org.geoquilt.optimizer.explain;
-import java.util.function.Supplier;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
-import org.geoquilt.operator.JoinMeter;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +15,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.cost.NestedLoops;
 import org.geoquilt.plan.Aggregate;
@@ -117,8 +117,10 @@ public final class PlanPrinter {
       ExplainNode input = inputs.getFirst();
       return new ExplainNode(input.title(), input.details(), input.inputs(), columns);
     }
-    List<String> actual = plan instanceof Join join ? actual(() -> JoinMeter.nameOf(join)) : List.of();
-    return new ExplainNode(title(plan, names), concat(details(plan, names), actual), inputs, columns);
+    List<String> actual =
+        plan instanceof Join join ? actual(() -> JoinMeter.nameOf(join)) : List.of();
+    return new ExplainNode(
+        title(plan, names), concat(details(plan, names), actual), inputs, columns);
   }
 
   private String title(Plan plan, List<String> names) {
@@ -233,7 +235,9 @@ public final class PlanPrinter {
     List<String> probes = concat(input.columns(), List.of("position", "radius"));
     ExplainNode joined =
         spatialJoin(
-            new ExplainNode(input.title(), input.details(), input.inputs(), probes), search.edge(), () -> JoinMeter.nameOf(search));
+            new ExplainNode(input.title(), input.details(), input.inputs(), probes),
+            search.edge(),
+            () -> JoinMeter.nameOf(search));
     List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
     String title = "%s, for the nearest %d".formatted(joined.title(), search.count());
     return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
@@ -285,7 +289,9 @@ public final class PlanPrinter {
       case JoinSide.IndexedSide indexed ->
           column(indexed.scan(), indexed.scan().columns().getFirst());
       case JoinSide.BroadcastSide broadcast ->
-          ExpressionPrinter.of(broadcast.operand().geometry(), new PlanPrinter(snapshot).step(broadcast.rows()).columns());
+          ExpressionPrinter.of(
+              broadcast.operand().geometry(),
+              new PlanPrinter(snapshot).step(broadcast.rows()).columns());
     };
   }
 

@@ -1,6 +1,4 @@
 package org.geoquilt.join.index;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.geometry.EdgeChains;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
@@ -19,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.geometry.EdgeChains;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
@@ -38,6 +37,7 @@ import org.geoquilt.storage.write.TestSegments;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
 class JoinIndexTest {
@@ -173,15 +173,18 @@ class JoinIndexTest {
 
   @Test
   void testShapesOnTheBordersOfSourcesAreCarried() {
-int carriedTrials = 0;
+    int carriedTrials = 0;
     for (int trial = 0; trial < briefOrFull(12, 100); trial++) {
-      RandomTable table = new RandomTable(3, random, this::indexableShape, trial % 6 == 0 ? 300 : 30);
+      RandomTable table =
+          new RandomTable(3, random, this::indexableShape, trial % 6 == 0 ? 300 : 30);
       long[] keys = table.homeKeys().toArray();
       long[] borders = random.ints(3, 0, keys.length).mapToLong(at -> keys[at]).sorted().toArray();
       KeyRanges middle = KeyRanges.of(borders[0], borders[1] + 1);
       List<Segment> sources =
           table.parts.stream()
-              .flatMap(part -> Stream.of(part.covering(middle), part.covering(KeyRanges.ALL.minus(middle))))
+              .flatMap(
+                  part ->
+                      Stream.of(part.covering(middle), part.covering(KeyRanges.ALL.minus(middle))))
               .toList();
       // In every other trial the merge draws a new border, through strays.
       KeyRanges kept = trial % 2 == 0 ? KeyRanges.ALL : KeyRanges.of(0, borders[2] + 1);

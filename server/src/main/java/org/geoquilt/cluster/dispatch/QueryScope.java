@@ -312,8 +312,8 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         ranges,
         expectedMillis,
         acknowledge,
-isProfiled(),
-origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
+        isProfiled(),
+        origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
   }
 
   /** For an error message. */

@@ -41,8 +41,8 @@ public record Task(
     KeyRanges ranges,
     double expectedMillis,
     boolean acknowledge,
-boolean profiled,
-Set<String> unreached)
+    boolean profiled,
+    Set<String> unreached)
     implements HasAttachments<Task> {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
       new RpcMethod.ServerStreaming<>("query/RunTask", Task.class, TaskReply.class);
@@ -82,7 +82,7 @@ Set<String> unreached)
         ranges,
         expectedMillis,
         acknowledge,
-profiled,
-unreached);
+        profiled,
+        unreached);
   }
 }

@@ -1,8 +1,8 @@
 package org.geoquilt.cluster.gateway;
-import java.util.Map;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.geoquilt.catalog.Authority;
@@ -11,7 +11,6 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.explain.PlanPrinter;
 import org.geoquilt.plan.Plan;
 

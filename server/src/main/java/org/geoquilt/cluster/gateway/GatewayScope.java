@@ -1,5 +1,4 @@
 package org.geoquilt.cluster.gateway;
-import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.collect.Sets;
 import java.lang.management.ManagementFactory;
@@ -21,6 +20,7 @@ import org.geoquilt.cluster.dispatch.SharedPlans;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.Stage;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;

@@ -1,5 +1,4 @@
 package org.geoquilt.cluster.gateway;
-import org.geoquilt.operator.JoinMeter;
 
 import com.google.common.base.Joiner;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
+import org.geoquilt.operator.JoinMeter;
 import org.geoquilt.operator.Stage;
 
 /** What each stage of a query used, for EXPLAIN ANALYZE. For the thread that runs the query. */

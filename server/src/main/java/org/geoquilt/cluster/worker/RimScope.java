@@ -63,12 +63,12 @@ record RimScope(WorkerScope task, KeyRanges ranges) implements TaskContext {
   }
 
   @Override
-public boolean isProfiled() {
-return task.isProfiled();
-}
+  public boolean isProfiled() {
+    return task.isProfiled();
+  }
 
-@Override
-public void count(String way, long rows) {
+  @Override
+  public void count(String way, long rows) {
     task.count(way, rows);
   }
 

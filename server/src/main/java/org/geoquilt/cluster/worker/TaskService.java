@@ -195,8 +195,8 @@ public final class TaskService {
             ranges,
             0,
             false,
-false,
-Set.of());
+            false,
+            Set.of());
     warmUps.put(query, new Environment(rows, warmUpScheduler.get()));
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {

@@ -327,8 +327,8 @@ final class WorkerScope extends QueryScope {
     return Checkpoint.suspended(() -> handle.idle(wait));
   }
 
-@Override
-public boolean isProfiled() {
-return task.profiled();
-}
+  @Override
+  public boolean isProfiled() {
+    return task.profiled();
+  }
 }
