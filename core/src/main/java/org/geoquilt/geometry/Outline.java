@@ -67,10 +67,16 @@ public final class Outline {
     boolean isOneChain =
         shape instanceof LineString
             || (shape instanceof Polygon polygon && polygon.getNumInteriorRing() == 0);
-    if (!(shape instanceof Lineal || shape instanceof Polygonal)
-        || shape.getSRID() != shape.getFactory().getSRID()
-        || !suits(Box.of(shape))
-        || !(isOneChain || EdgeChains.suit(shape))) {
+    return (shape instanceof Lineal || shape instanceof Polygonal)
+            && suits(Box.of(shape))
+            && (isOneChain || EdgeChains.suit(shape))
+        ? ofValid(shape)
+        : null;
+  }
+
+  /** The same for lines or polygons that chains are known to suit. */
+  public static Outline ofValid(Geometry shape) {
+    if (shape.getSRID() != shape.getFactory().getSRID() || !suits(Box.of(shape))) {
       return null;
     }
     Fragment given = EdgeChains.of(shape);
@@ -234,7 +240,7 @@ public final class Outline {
   }
 
   /** Whether all edges keep clear of each other, but where one follows another. */
-  boolean isSimple() {
+  public boolean isSimple() {
     if (isSimple == null) {
       isSimple = findWhetherSimple();
     }

@@ -3,9 +3,11 @@ package org.geoquilt.geometry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.geoquilt.geometry.EdgeDistance.Verdict;
 
 /**
  * A packed R-tree over boxes in the order given, which is good when that is curve order. Boxes are
@@ -315,6 +317,31 @@ public final class PackedRTree {
     } else {
       for (int child = node * FANOUT; child < childrenEnd(level, node); child++) {
         search(level - 1, child, test, encloses, enclosed, others);
+      }
+    }
+  }
+
+  /**
+   * Decides whole nodes where it can. It gives the leaves under those that are {@code NEARER}, and
+   * apart from them the leaves that stay in doubt.
+   */
+  public void sort(Function<Box, Verdict> test, IntConsumer nearer, IntConsumer doubtful) {
+    sort(rootLevel(), 0, test, nearer, doubtful);
+  }
+
+  private void sort(
+      int level, int node, Function<Box, Verdict> test, IntConsumer nearer, IntConsumer doubtful) {
+    Verdict verdict = test.apply(box(level, node));
+    if (verdict == Verdict.NEARER) {
+      long end = Math.min(levels[0].length / 4, (node + 1L) << (2 * level));
+      for (int leaf = node << (2 * level); leaf < end; leaf++) {
+        nearer.accept(leaf);
+      }
+    } else if (verdict == Verdict.TOO_CLOSE_TO_CALL && level == 0) {
+      doubtful.accept(node);
+    } else if (verdict == Verdict.TOO_CLOSE_TO_CALL) {
+      for (int child = node * FANOUT; child < childrenEnd(level, node); child++) {
+        sort(level - 1, child, test, nearer, doubtful);
       }
     }
   }

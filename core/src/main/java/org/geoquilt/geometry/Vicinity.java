@@ -60,6 +60,11 @@ public final class Vicinity {
     return verdict(box, Side.UNKNOWN).verdict;
   }
 
+  /** The same for any box. Of a giant that is at hand in part, some may be left in doubt. */
+  public Verdict ofAny(Box box) {
+    return shape.isKnownIn(box) ? of(box) : Verdict.TOO_CLOSE_TO_CALL;
+  }
+
   /** A box's verdict, and the side of the shape on which all of it lies, if that was found. */
   record Finding(Verdict verdict, Side side) {}
 

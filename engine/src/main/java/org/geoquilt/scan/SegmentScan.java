@@ -34,6 +34,11 @@ public sealed class SegmentScan permits SecondaryScan {
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
 
+  /** A search of boxes ends at nodes with about so many rows that pass, or else so many runs. */
+  private static final int ROWS_A_TEST = 8;
+
+  private static final int MOST_RUNS_A_TEST = 64;
+
   public final StoredTable table;
   public final Segment segment;
   public final KeyRanges ranges;
@@ -58,6 +63,11 @@ public sealed class SegmentScan permits SecondaryScan {
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
+
+  /** How many rows the packed condition has been tested on, and how many of them passed. */
+  private long rowsTested;
+
+  private long rowsPassed;
 
   private SegmentScan(ScanFilter terms, StoredTable table, Split split, TaskContext context) {
     this.scan = terms.scan();
@@ -185,7 +195,10 @@ public sealed class SegmentScan permits SecondaryScan {
     int words = Bitmaps.fill(bitmap, from - first, to - first);
     keepLive(first, bitmap, words);
     filter().keepPacked(first, bitmap, words);
-    return Bitmaps.toOffsets(bitmap, words, first, selected);
+    int count = Bitmaps.toOffsets(bitmap, words, first, selected);
+    rowsTested += to - from;
+    rowsPassed += count;
+    return count;
   }
 
   /** Clears the deleted and surplus rows from a bitmap that begins at this row. */
@@ -234,6 +247,12 @@ public sealed class SegmentScan permits SecondaryScan {
   /** The rows whose home is in the ranges, less most of those in boxes that fail the test. */
   public RowRanges atHome(KeyRanges homes, Predicate<Box> test) {
     PackedRTree runs = SegmentIndex.of(segment).runs;
+    // A test of a box costs as much as filtering hundreds of rows, so it must spare some that pass.
+    int grain =
+        Math.clamp(
+            ROWS_A_TEST * (rowsTested + 1) / (rowsPassed + 1) / RUN_ROWS,
+            PackedRTree.FANOUT,
+            MOST_RUNS_A_TEST);
     RowRanges kept = new RowRanges();
     for (RowRanges left = candidatesAtHome(homes);
         !left.isEmpty();
@@ -243,7 +262,7 @@ public sealed class SegmentScan permits SecondaryScan {
       runs.search(
           from / RUN_ROWS,
           Math.ceilDiv(to, RUN_ROWS),
-          PackedRTree.FANOUT,
+          grain,
           test,
           (run, end) ->
               kept.add(Math.max(from, run * RUN_ROWS), (int) Math.min(to, (long) end * RUN_ROWS)));

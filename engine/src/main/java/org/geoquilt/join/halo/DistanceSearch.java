@@ -34,9 +34,6 @@ final class DistanceSearch {
   /** The pairs that a probe which needs one match is offered, before it is offered all. */
   private static final int FIRST_OFFER = 3;
 
-  /** A shape that is so many times smaller than the other is first compared by its box. */
-  private static final int SIZE_RATIO = 4;
-
   private final HaloJoin join;
   private final DistanceTest test;
   private final Probes probes;
@@ -157,11 +154,14 @@ final class DistanceSearch {
       }
       return;
     }
-    for (int probe : probes.near(neighbour.box)) {
-      if (!residual.isSettled(probe)) {
-        near.add(probe, at);
-      }
-    }
+    probes.sortNear(
+        neighbour,
+        probe -> add(Verdict.NEARER, probe, at),
+        probe -> {
+          if (!residual.isSettled(probe)) {
+            near.add(probe, at);
+          }
+        });
   }
 
   private Verdict decide(int probe, Neighbour neighbour) {
@@ -177,22 +177,15 @@ final class DistanceSearch {
         : test.decide(shape, neighbour.box, places.x[probe], places.y[probe], distance);
   }
 
-  /** Where one shape is much the smaller, its box most often decides, and it is never read. */
+  /** Where the neighbour is much the smaller, its box most often decides, and it is never read. */
   private Verdict decideByBox(int probe, Neighbour neighbour) {
-    if (places.isGiant(probe)) {
-      return Verdict.TOO_CLOSE_TO_CALL;
-    }
-    Box own = places.box(probe).widen(places.bulge(probe), places.bulge(probe));
-    boolean probeIsSmall = SIZE_RATIO * own.margin() < neighbour.box.margin();
-    Box small = probeIsSmall ? own : neighbour.box;
-    Box large = probeIsSmall ? neighbour.box : own;
-    if (!(SIZE_RATIO * small.margin() < large.margin() && test.metric().suits(small))) {
-      return Verdict.TOO_CLOSE_TO_CALL;
-    }
-    IndexedShape shape = probeIsSmall ? neighbour.shape() : places.shape(probe);
-    return shape == null
-        ? Verdict.TOO_CLOSE_TO_CALL
-        : test.decideAll(shape, large, small, probes.distance(probe));
+    boolean isSmall =
+        Probes.SIZE_RATIO * neighbour.box.margin() < places.box(probe).margin()
+            && test.metric().suits(neighbour.box);
+    return isSmall && !places.isGiant(probe) && places.shape(probe) != null
+        ? test.decideAll(
+            places.shape(probe), places.bulgingBox(probe), neighbour.box, probes.distance(probe))
+        : Verdict.TOO_CLOSE_TO_CALL;
   }
 
   private void add(Verdict verdict, int probe, int row) {
@@ -229,7 +222,7 @@ final class DistanceSearch {
     IndexedShape shape = places.shape(probe);
     double distance = probes.distance(probe);
     DistanceRing ring = test.ring(points, distance);
-    Box box = places.box(probe).widen(places.bulge(probe), places.bulge(probe));
+    Box box = places.bulgingBox(probe);
     if (shape == null) {
       points.findIn(ring.around(box), ring.unsure);
     } else {

@@ -204,6 +204,11 @@ public final class Places {
     return isShape(row) ? shapes[row].box : new Box(x[row], y[row], x[row], y[row]);
   }
 
+  /** Holds the row as the metric sees it. */
+  Box bulgingBox(int row) {
+    return bulge(row) == 0 ? box(row) : box(row).widen(bulge(row), bulge(row));
+  }
+
   /** Of {@code rows[from]} up to, and without, {@code rows[to]}, which are all points. */
   public Box boxOfPoints(int[] rows, int from, int to) {
     double minX = x[rows[from]];

@@ -85,7 +85,7 @@ final class RunSearch {
     }
     if (!list.isTooLong()
         && side.covers(run.box, run.bulge, metric.greatestDistance(list.reach()))) {
-      narrow(run, list.candidates());
+      narrow(run, list);
     } else if (run.isDivisible()
         && (list.isTooLong() || 2 * list.radius > Math.min(list.reach(), step))) {
       divide(run, this::search);
@@ -110,17 +110,19 @@ final class RunSearch {
     return candidate;
   }
 
-  private void narrow(Run run, List<Candidate> candidates) {
+  private void narrow(Run run, Shortlist wider) {
+    List<Candidate> candidates = wider.candidates();
     if (candidates.size() <= ranking.wanted || !run.isDivisible()) {
       ranking.add(probes, run.from, run.to, run.box.margin() == 0, candidates);
       return;
     }
+    wider.sort();
     divide(
         run,
         part -> {
           Shortlist list = shortlist(part, MOST_CANDIDATES);
-          candidates.forEach(list::offer);
-          narrow(part, list.candidates());
+          list.offerAll(wider);
+          narrow(part, list);
         });
   }
 

@@ -3,6 +3,7 @@ package org.geoquilt.join.nearest;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Horizon;
@@ -53,6 +54,20 @@ final class Shortlist {
     nearest = new DoubleHeapPriorityQueue(wanted + 1);
   }
 
+  /**
+   * Offers the candidates of a wider run, the nearest first. By the triangle inequality, most of
+   * the others then need not be measured.
+   */
+  void offerAll(Shortlist wider) {
+    double shift = horizon.gapTo(wider.horizon.x, wider.horizon.y);
+    shift += 4 * metric.error(shift + wider.horizon.limit, around);
+    for (int i = 0; i < wider.candidates.size(); i++) {
+      if (!(wider.leastGaps.getDouble(i) - shift > horizon.limit)) {
+        offer(wider.candidates.get(i));
+      }
+    }
+  }
+
   void offer(Candidate candidate) {
     Neighbour neighbour = candidate.neighbour;
     Box box = neighbour.box;
@@ -77,7 +92,7 @@ final class Shortlist {
     }
     Side side = least > 0 ? Side.OUTSIDE : shape.sideOf(horizon.x, horizon.y);
     double cutOff =
-        Math.min(2 * horizon.limit, metric.isGeodesic() ? 360 : Double.POSITIVE_INFINITY);
+        Math.min(1.001 * horizon.limit, metric.isGeodesic() ? 360 : Double.POSITIVE_INFINITY);
     double gap = side == Side.INSIDE ? 0 : shape.gapToEdges(horizon.x, horizon.y, cutOff);
     add(candidate, side == Side.OUTSIDE ? gap : 0, gap < cutOff ? gap : Double.POSITIVE_INFINITY);
   }
@@ -126,5 +141,17 @@ final class Shortlist {
     candidates.subList(kept, candidates.size()).clear();
     leastGaps.size(kept);
     return candidates;
+  }
+
+  /** Puts the nearest candidates first. */
+  void sort() {
+    it.unimi.dsi.fastutil.Arrays.quickSort(
+        0,
+        candidates.size(),
+        (one, other) -> Double.compare(leastGaps.getDouble(one), leastGaps.getDouble(other)),
+        (one, other) -> {
+          Collections.swap(candidates, one, other);
+          leastGaps.set(one, leastGaps.set(other, leastGaps.getDouble(one)));
+        });
   }
 }

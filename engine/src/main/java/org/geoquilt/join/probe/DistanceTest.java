@@ -78,7 +78,11 @@ public record DistanceTest(DistanceFunction function, boolean strict) {
    * them. Only bounds are compared.
    */
   public Verdict decideAll(IndexedShape shape, Box shapeBox, Box places, double limit) {
-    return new Vicinity(shape, shapeBox, metric(), limit, holds(0, limit), places).of(places);
+    return vicinity(shape, shapeBox, places, limit).of(places);
+  }
+
+  public Vicinity vicinity(IndexedShape shape, Box shapeBox, Box around, double limit) {
+    return new Vicinity(shape, shapeBox, metric(), limit, holds(0, limit), around);
   }
 
   /** The second is whole. */

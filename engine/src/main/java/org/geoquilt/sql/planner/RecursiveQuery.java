@@ -20,6 +20,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -184,16 +185,19 @@ final class RecursiveQuery {
     List<Column> columns = first.columns();
     List<Batch> all = new ArrayList<>();
     List<Batch> latest = newRows(first.plan(), seen);
+    RelationalAlgebra algebra = null;
     for (int steps = 0; steps == 0 || !latest.isEmpty(); steps++) {
       if (steps == MAX_STEPS) {
         throw tooLarge();
       }
       all.addAll(latest);
       queries.bindings().bind(name, columns, latest);
+      // The algebra knows only the working table's columns, so it serves every step.
+      algebra = algebra == null ? queries.algebra(inScope(step.rest())) : algebra;
       latest =
           newRows(
               queries.converted(
-                  inScope(step.rest()),
+                  algebra,
                   columns,
                   (value, column) -> queries.bindings().coerce(value, column.type())),
               seen);

@@ -7,6 +7,7 @@ import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Outline;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateArrays;
@@ -71,10 +72,19 @@ public final class Overlays {
     boolean sparse =
         shapes.size() >= MANY_SHAPES
             && shapes.stream()
-                .allMatch(shape -> Dimensions.of(shape) == Dimensions.XY && shape.isValid());
+                .allMatch(shape -> Dimensions.of(shape) == Dimensions.XY && isValid(shape));
     UnaryUnionOp union = new UnaryUnionOp(sparse ? partsAsOverlaid(shapes) : shapes, factory);
     union.setUnionFunction(sparse ? new SparseUnion() : PAIRWISE);
     return union.union();
+  }
+
+  /** A polygon of one simple ring is valid, which is several times quicker to see. */
+  private static boolean isValid(Geometry shape) {
+    Outline ring =
+        shape instanceof Polygon polygon && polygon.getNumInteriorRing() == 0
+            ? Outline.of(shape)
+            : null;
+    return (ring != null && ring.isSimple()) || shape.isValid();
   }
 
   /** So a polygon that is never overlaid runs the same way round as the others. */

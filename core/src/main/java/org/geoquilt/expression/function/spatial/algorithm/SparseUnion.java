@@ -2,7 +2,10 @@ package org.geoquilt.expression.function.spatial.algorithm;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.geometry.CrossingOverlay;
+import org.geoquilt.geometry.Crossings;
 import org.geoquilt.geometry.Geodesy;
+import org.geoquilt.geometry.Outline;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
@@ -15,6 +18,9 @@ import org.locationtech.jts.operation.union.UnionStrategy;
  * is a part of their union as it is, so only the rest are overlaid.
  */
 final class SparseUnion implements UnionStrategy {
+  /** The search for crossings compares all blocks of edges, which beyond this costs too much. */
+  private static final long MOST_PAIRS_OF_VERTICES = 1L << 28;
+
   @Override
   public Geometry union(Geometry one, Geometry other) {
     if (!(one instanceof Polygonal && other instanceof Polygonal)
@@ -26,9 +32,19 @@ final class SparseUnion implements UnionStrategy {
     Geometry near = meeting(one, other, parts);
     Geometry otherNear = meeting(other, near, parts);
     if (!near.isEmpty()) {
-      parts.addAll(Geodesy.simpleParts(Overlays.overlay(near, otherNear, OverlayNG.UNION)));
+      parts.addAll(Geodesy.simpleParts(overlay(near, otherNear)));
     }
     return one.getFactory().buildGeometry(parts);
+  }
+
+  /** Tracing gives what OverlayNG would, where it serves. */
+  private static Geometry overlay(Geometry one, Geometry other) {
+    boolean isSmall = (long) one.getNumPoints() * other.getNumPoints() <= MOST_PAIRS_OF_VERTICES;
+    Outline first = isSmall ? Outline.ofValid(one) : null;
+    Outline second = first == null ? null : Outline.ofValid(other);
+    Crossings crossings = second == null ? null : Crossings.of(first, second);
+    Geometry traced = crossings == null ? null : CrossingOverlay.union(crossings);
+    return traced == null ? Overlays.overlay(one, other, OverlayNG.UNION) : traced;
   }
 
   /** The polygons of an area whose boxes meet one of another's. The rest are added to the list. */
