@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import java.util.function.UnaryOperator;
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +21,47 @@ public final class JoinContext {
   public final TaskContext context;
   public final Function<Plan, BatchSource> opener;
 
-  private final Map<Long, StoredTable> tables = new HashMap<>();
-  private final Map<Long, StoredTable> tablesWithRims = new HashMap<>();
+  private final Map<Long, StoredTable> tables;
+  private final Map<Long, StoredTable> tablesWithRims;
+
+  /** The first is null unless this reads only some rows of that very scan. */
+  private final Scan restricted;
+
+  private final UnaryOperator<SegmentScan> restriction;
+  private final JoinContext wider;
 
   public JoinContext(TaskContext context, Function<Plan, BatchSource> opener) {
     this.context = context;
     this.opener = opener;
+    tables = new HashMap<>();
+    tablesWithRims = new HashMap<>();
+    restricted = null;
+    restriction = null;
+    wider = null;
+  }
+
+  private JoinContext(JoinContext wider, Scan restricted, UnaryOperator<SegmentScan> restriction) {
+    context = wider.context;
+    opener = wider.opener;
+    tables = wider.tables;
+    tablesWithRims = wider.tablesWithRims;
+    this.restricted = restricted;
+    this.restriction = restriction;
+    this.wider = wider;
+  }
+
+  /**
+   * Returns a context in which this very object of a plan reads other rows. Remote probes know
+   * nothing of that.
+   *
+   * @param restriction gives the scan that takes the place of one, or null to leave its segment out
+   */
+  public JoinContext restricting(Scan scan, UnaryOperator<SegmentScan> restriction) {
+    return new JoinContext(this, scan, restriction);
+  }
+
+  public boolean isRestricted() {
+    return wider != null;
   }
 
   public StoredTable table(long id) {
@@ -50,6 +87,22 @@ public final class JoinContext {
   }
 
   public List<SegmentScan> segmentScans(Scan scan) {
-    return SegmentScan.all(scan, table(scan.table()), context);
+    return segmentScans(scan, table(scan.table()));
+  }
+
+  /** Returns the scans of an edge's indexed side. */
+  public List<SegmentScan> segmentScans(JoinEdge edge) {
+    return segmentScans(((JoinSide.IndexedSide) edge.side()).scan(), tableOf(edge));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A table that is joined to itself has two equal scans.
+  private List<SegmentScan> segmentScans(Scan scan, StoredTable table) {
+    if (wider == null) {
+      return SegmentScan.all(scan, table, context);
+    }
+    List<SegmentScan> scans = wider.segmentScans(scan, table);
+    return scan == restricted
+        ? scans.stream().map(restriction).filter(Objects::nonNull).toList()
+        : scans;
   }
 }

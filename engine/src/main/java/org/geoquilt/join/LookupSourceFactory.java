@@ -124,7 +124,7 @@ public final class LookupSourceFactory {
     indexed.edges().forEach(nested -> subjoin.add(new SpatialJoinOperator(nested, task)));
     Projection outputs = new Projection(indexed.outputs());
     MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(indexed.materialized());
-    for (SegmentScan scan : SegmentScan.all(indexed.scan(), task.tableOf(edge), task.context)) {
+    for (SegmentScan scan : task.segmentScans(edge)) {
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(scan, reach);
       indexes.add(
           subjoin.isEmpty()

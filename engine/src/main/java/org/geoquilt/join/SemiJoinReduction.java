@@ -94,9 +94,17 @@ final class SemiJoinReduction {
       }
       live += stored(each).live.count();
     }
+    // The side may leave out segments, which count in the cover of its table.
+    long allRows =
+        beside.isEmpty()
+            ? 0
+            : beside.getFirst().scan().table.view.rows().stream()
+                .filter(split -> split.ranges().intersects(probes.scan.ranges))
+                .mapToLong(split -> split.segment().ownRows())
+                .sum();
     double cover = ((JoinSide.IndexedSide) edge.side()).geometry().cover();
     if (!context.takesFastPath(
-        PROBES_A_LIVE_ROW * live <= candidates && cover * live <= DENSE * rows)) {
+        PROBES_A_LIVE_ROW * live <= candidates && cover * live <= DENSE * allRows)) {
       return false;
     }
     SemiJoinReduction reduction = new SemiJoinReduction(probes, side, context);

@@ -67,7 +67,7 @@ public record JoinEdge(
     return new JoinEdge(kind, probe, predicate, side, residual, other);
   }
 
-  JoinEdge withResidual(Expr other) {
+  public JoinEdge withResidual(Expr other) {
     return new JoinEdge(kind, probe, predicate, side, other, strategy);
   }
 

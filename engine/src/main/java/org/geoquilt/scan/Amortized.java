@@ -56,7 +56,7 @@ public final class Amortized<V> {
   }
 
   /** Takes the value if another task has built it meanwhile. */
-  public void lookAgain() {
+  private void lookAgain() {
     value = value != null ? value : context.memory().cache().valueIfPresent(segment, key, type);
   }
 
@@ -86,6 +86,13 @@ public final class Amortized<V> {
       account.building.set(null);
       end.countDown();
     }
+  }
+
+  /** Gives up a value that has gone out of date. The next has the first price again. */
+  public void discard() {
+    value = null;
+    context.memory().cache().remove(segment, key);
+    context.memory().cache().remove(segment, new AccountKey(key));
   }
 
   /** Counts such work, and leaves the build to a later payment. */

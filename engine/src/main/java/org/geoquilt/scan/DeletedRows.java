@@ -1,5 +1,10 @@
 package org.geoquilt.scan;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
+import it.unimi.dsi.fastutil.ints.IntList;
 import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +43,9 @@ public final class DeletedRows {
 
   /** One more than the last row. */
   private final int end;
+
+  /** It is null until somebody has asked for it. */
+  private volatile HashCode fingerprint;
 
   private DeletedRows(BitSet bits) {
     this.bits = bits;
@@ -162,6 +170,32 @@ public final class DeletedRows {
       found[i] = bits.nextSetBit(i == 0 ? from : found[i - 1] + 1);
     }
     return found;
+  }
+
+  /** Returns the deleted ones of some rows, in ascending order. */
+  public int[] among(RowRanges some) {
+    IntList bounds = some.bounds();
+    IntArrayList found = new IntArrayList();
+    for (int i = 0; i < bounds.size() && bounds.getInt(i) < end; i += 2) {
+      found.addElements(found.size(), rowsIn(bounds.getInt(i), bounds.getInt(i + 1)));
+    }
+    return found.toIntArray();
+  }
+
+  /** Returns a digest that is equal only for the same rows. */
+  public HashCode fingerprint() {
+    HashCode known = fingerprint;
+    if (known == null) {
+      Hasher digest = Hashing.sha256().newHasher().putBoolean(bits == null);
+      if (bits == null) {
+        IntStream.of(rows).forEach(digest::putInt);
+      } else {
+        digest.putBytes(bits.toByteArray());
+      }
+      known = digest.hash();
+      fingerprint = known;
+    }
+    return known;
   }
 
   /** Returns how many listed rows come before this one. */

@@ -33,6 +33,9 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   /** Shapes smaller than this are as quick to read again as to look up. */
   private static final int LEAST_BYTES_TO_KEEP = 512;
 
+  /** The rows of fewer ranges are as quick to search for again. A window has so few. */
+  private static final int LEAST_RANGES_TO_KEEP = 8;
+
   /**
    * In degrees. A shape whose box bounds its bulge so closely is not read to find a better bound.
    */
@@ -188,6 +191,24 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
         new InRanges(RunsInRanges.class, ranges),
         () -> RunsInRanges.of(segment, ranges),
         runs -> bytesOf(ranges) + (runs.meeting().size() + runs.inside().size()) / Byte.SIZE);
+  }
+
+  /** Returns the rows whose homes are in the ranges. They must not be changed or used up. */
+  RowRanges rowsAtHome(KeyRanges ranges) {
+    Supplier<RowRanges> find =
+        () -> {
+          RowRanges rows = new RowRanges();
+          for (int range = 0; range < ranges.size(); range++) {
+            rows.add(
+                segment.firstRowFrom(ranges.firstKey(range)),
+                segment.firstRowFrom(ranges.endKey(range)));
+          }
+          return rows;
+        };
+    return ranges.size() < LEAST_RANGES_TO_KEEP || segment.rows() < BlockRows.SIZE
+        ? find.get()
+        : cache.value(
+            segment, new InRanges(RowRanges.class, ranges), find, _ -> 2 * bytesOf(ranges));
   }
 
   /** Returns a bit for each row whose box meets the ranges. The array must not be changed. */

@@ -55,13 +55,6 @@ public final class HiddenRows {
         .map(rows -> rows.plus(deleted));
   }
 
-  /** Returns just the rows that fail the guard, if {@link #plusDeleted} has found them. */
-  public static Optional<DeletedRows> ifKnown(Scan scan, Segment segment, TaskContext context) {
-    return scan.guard()
-        .map(guard -> cached(guard, scan, segment, context).get())
-        .map(rows -> rows.hidden);
-  }
-
   private static Amortized<HiddenRows> cached(
       Expr guard, Scan scan, Segment segment, TaskContext context) {
     return new Amortized<>(

@@ -12,13 +12,48 @@ public final class RowRanges {
   private int position;
 
   /** Adds rows that follow all the others. */
-  void add(int from, int to) {
+  public void add(int from, int to) {
     if (from < to && !bounds.isEmpty() && bounds.topInt() == from) {
       bounds.set(bounds.size() - 1, to);
     } else if (from < to) {
       bounds.add(from);
       bounds.add(to);
     }
+  }
+
+  /** Adds rows that follow all the others. */
+  public void addAll(RowRanges later) {
+    for (int i = later.position; i < later.bounds.size(); i += 2) {
+      add(later.bounds.getInt(i), later.bounds.getInt(i + 1));
+    }
+  }
+
+  /** Returns those of these rows that are not among the others. */
+  public RowRanges minus(RowRanges others) {
+    RowRanges kept = new RowRanges();
+    int other = others.position;
+    for (int i = position; i < bounds.size(); i += 2) {
+      int from = bounds.getInt(i);
+      int to = bounds.getInt(i + 1);
+      for (; other < others.bounds.size() && others.bounds.getInt(other) < to; other += 2) {
+        kept.add(from, others.bounds.getInt(other));
+        from = Math.max(from, others.bounds.getInt(other + 1));
+        if (from >= to) {
+          break;
+        }
+      }
+      kept.add(from, to);
+    }
+    return kept;
+  }
+
+  RowRanges intersection(RowRanges others) {
+    return minus(minus(others));
+  }
+
+  /** Returns the row after the last. */
+  public int end() {
+    return bounds.topInt();
   }
 
   /** A bit for each group of so many consecutive rows that has any of these. */

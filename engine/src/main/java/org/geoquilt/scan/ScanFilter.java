@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.storage.Segment;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,26 @@ record ScanFilter(Scan scan, List<Term> terms, List<KeyCondition> keys, StoredRo
     List<KeyCondition> keys = new ArrayList<>();
     terms.forEach(term -> KeyCondition.of(scan, term.condition()).ifPresent(keys::add));
     return new ScanFilter(scan, terms, keys, new StoredRows());
+  }
+
+  /**
+   * Returns null if a bound on the row's id rules a segment out. Otherwise it returns the filter
+   * without that term, if all the segment's rows pass it. Only the last term can be such a bound.
+   */
+  ScanFilter forRowIdsOf(Segment segment) {
+    if (terms.isEmpty()
+        || !(terms.getLast().condition instanceof Expr.Call(String test, List<Expr> operands, _))
+        || !(test.equals("<=") || test.equals(">"))
+        || !(operands.getFirst() instanceof Expr.Input(int column, _))
+        || scan.columns().get(column) != Scan.ROW_ID
+        || !(operands.getLast() instanceof Expr.Constant(Long bound, _))
+        || bound == null
+        || (segment.leastRowId() <= bound && bound < segment.greatestRowId())) {
+      return this;
+    }
+    return test.equals(">") == segment.leastRowId() > bound
+        ? new ScanFilter(scan, terms.subList(0, terms.size() - 1), keys, storedRows)
+        : null;
   }
 
   ScanFilter withoutFirstTerm() {

@@ -60,6 +60,11 @@ public sealed class SegmentScan permits SecondaryScan {
   public final BitSet surplus;
 
   private final DeletedRows surplusRows;
+  private final Split split;
+
+  /** Of a segment of points, the only rows that are read; null for all. */
+  private final RowRanges only;
+
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
@@ -82,6 +87,25 @@ public sealed class SegmentScan permits SecondaryScan {
     this.terms = unseen.isPresent() ? terms.withoutFirstTerm() : terms;
     deleted = unseen.orElse(trulyDeleted);
     isAllOfItsPart = table.isAlone(split);
+    this.split = split;
+    only = null;
+  }
+
+  /** A scan of other rows of the same split. */
+  private SegmentScan(SegmentScan other, ScanFilter terms, DeletedRows deleted, RowRanges only) {
+    scan = other.scan;
+    table = other.table;
+    context = other.context;
+    segment = other.segment;
+    ranges = other.ranges;
+    trulyDeleted = other.trulyDeleted;
+    surplus = other.surplus;
+    surplusRows = other.surplusRows;
+    isAllOfItsPart = other.isAllOfItsPart;
+    split = other.split;
+    this.terms = terms;
+    this.deleted = deleted;
+    this.only = only;
   }
 
   /** The same scan of another order of the rows. */
@@ -97,15 +121,51 @@ public sealed class SegmentScan permits SecondaryScan {
     surplus = new BitSet(0);
     surplusRows = DeletedRows.NONE;
     isAllOfItsPart = split.isAllOfItsPart;
+    this.split = split.split;
+    only = null;
   }
 
   /** One for each split that is held here. */
   public static List<SegmentScan> all(Scan scan, StoredTable table, TaskContext context) {
     ScanFilter filter = ScanFilter.of(scan);
-    return table.view.rows().stream()
-        .filter(split -> split.segment().rows() > 0)
-        .map(split -> new SegmentScan(filter, table, split, context))
-        .toList();
+    List<SegmentScan> scans = new ArrayList<>();
+    for (Split split : table.view.rows()) {
+      ScanFilter own = split.segment().rows() == 0 ? null : filter.forRowIdsOf(split.segment());
+      if (own != null) {
+        scans.add(new SegmentScan(own, table, split, context));
+      }
+    }
+    return scans;
+  }
+
+  /** Returns this scan without some rows of a segment of shapes. The set must never change. */
+  public SegmentScan without(BitSet rows) {
+    return new SegmentScan(this, terms, deleted.union(DeletedRows.of(rows)), only);
+  }
+
+  /** Returns this scan with only some of its rows. */
+  public SegmentScan only(RowRanges rows) {
+    if (segment.onlyPoints()) {
+      return new SegmentScan(this, terms, deleted, rows);
+    }
+    BitSet others = rows.groups(1);
+    others.flip(0, segment.rows());
+    return without(others);
+  }
+
+  /** Returns this scan with the rows that tombstones have deleted. */
+  public SegmentScan withDeletedRows() {
+    return withOnlyDeleted(StoredTable.ofOtherVersions(split));
+  }
+
+  /** Returns this scan with all the rows that any snapshot has. */
+  public SegmentScan withAllVersions() {
+    return withOnlyDeleted(DeletedRows.of(segment.foreignRows()));
+  }
+
+  /** The filter tests a policy again, whose hidden rows may have counted as deleted. */
+  private SegmentScan withOnlyDeleted(DeletedRows rows) {
+    return new SegmentScan(this, ScanFilter.of(scan).forRowIdsOf(segment), rows, only);
   }
 
   /** Whether the segment has a row, and that is neither deleted nor of another version. */
@@ -230,9 +290,9 @@ public sealed class SegmentScan permits SecondaryScan {
     return narrow(candidatesAtHome(homes), filters);
   }
 
-  /** The same, except that the scan's own filter rules out nothing. */
-  public RowRanges atHomeUnfiltered(KeyRanges homes, List<? extends BlockFilter> filters) {
-    return narrow(atHome(homes), filters);
+  /** All the rows whose home is in the ranges. */
+  public RowRanges atHomeUnfiltered(KeyRanges homes) {
+    return atHome(homes);
   }
 
   private RowRanges narrow(RowRanges wanted, List<? extends BlockFilter> filters) {
@@ -293,11 +353,9 @@ public sealed class SegmentScan permits SecondaryScan {
     if (segment.onlyPoints() && mine.contains(segment.coverage())) {
       wanted.add(0, segment.rows());
     } else {
-      for (int range = 0; range < mine.size(); range++) {
-        wanted.add(
-            segment.firstRowFrom(mine.firstKey(range)), segment.firstRowFrom(mine.endKey(range)));
-      }
+      wanted.addAll(table.derived(segment).rowsAtHome(mine));
     }
+    wanted = only == null ? wanted : wanted.intersection(only);
     return segment.foreignRows().isEmpty()
         ? wanted
         : wanted.within(segment.occupiedGroups(), GROUP_ROWS);

@@ -94,11 +94,15 @@ public final class StoredTable {
     return matters ? derived(segment).absentFrom(split.ranges()) : new BitSet(0);
   }
 
+  /** Returns the rows that a split leaves out whatever the tombstones say. */
+  public static DeletedRows ofOtherVersions(Split split) {
+    return DeletedRows.of(split.segment().foreignRows()).union(DeletedRows.of(split.hidden()));
+  }
+
   /** Returns the rows of other versions, and those that are deleted. */
-  DeletedRows deleted(Split split) {
+  public DeletedRows deleted(Split split) {
     Segment segment = split.segment();
-    DeletedRows deleted =
-        DeletedRows.of(segment.foreignRows()).union(DeletedRows.of(split.hidden()));
+    DeletedRows deleted = ofOtherVersions(split);
     if (!cutTombstones.isEmpty()) {
       deleted =
           deleted.union(CutTombstones.deleted(segment, cutTombstones, context.memory().cache()));

@@ -103,41 +103,24 @@ class RollupTest {
     assertThat(worker.counts).containsKey("rollup");
   }
 
-  @Test
-  void testScanUnderWayTakesTheRollupsThatOthersBuild() {
-    deleteFirst(5000);
-    AtomicBoolean isOvertaken = new AtomicBoolean();
-    worker.fastPaths = worthwhile -> worthwhile || isAskedBy("RollupReader");
-    worker.atCheckpoint =
-        () -> {
-          if (isAskedBy("SlotReader") && !isOvertaken.getAndSet(true)) {
-            IntStream.range(0, 6).forEach(_ -> count(">=", 0));
-            worker.counts.clear();
-          }
-        };
-
-    assertThat(count(">=", CODES / 2)).isEqualTo((POINTS - 5000) / 2);
-    assertThat(worker.counts.get("rollup")).isGreaterThan(POINTS / 4);
-  }
-
-  /** Each scan begins when the one before it has read a block, so none finds a rollup then. */
+  /** Each scan begins when the one before it has read a block. */
   @Test
   void testOverlappingScansLeaveMostRowsToRollups() {
-    AtomicInteger others = new AtomicInteger(5);
+    worker.fastPaths = worthwhile -> worthwhile;
+    assertThat(count(">=", CODES)).isZero();
+    AtomicInteger begun = new AtomicInteger(1);
     AtomicInteger blocks = new AtomicInteger();
-    worker.fastPaths = worthwhile -> worthwhile || isAskedBy("RollupReader");
     worker.atCheckpoint =
         () -> {
-          if (isAskedBy("SlotReader")
-              && blocks.incrementAndGet() % 2 == 0
-              && others.getAndDecrement() > 0) {
-            assertThat(count(">=", 0)).isEqualTo(POINTS);
+          if (isAskedBy("SlotReader") && blocks.incrementAndGet() % 2 == 0) {
+            while (begun.getAndIncrement() < 9) {
+              assertThat(count(">=", 0)).isEqualTo(POINTS);
+            }
           }
         };
 
     assertThat(count(">=", 0)).isEqualTo(POINTS);
-    assertThat(others).hasValueLessThan(1);
-    assertThat(worker.counts.get("rollup")).isGreaterThan(2L * POINTS);
+    assertThat(worker.counts.get("rollup")).isGreaterThanOrEqualTo(6L * POINTS);
   }
 
   @Test
@@ -160,7 +143,6 @@ class RollupTest {
     assertThat(second.get()).isEqualTo("built");
   }
 
-  /** If RollupReader takes every path, each block is a chunk, and rollups still have a price. */
   private static boolean isAskedBy(String type) {
     return StackWalker.getInstance()
         .walk(

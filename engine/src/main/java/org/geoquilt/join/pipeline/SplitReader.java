@@ -74,15 +74,9 @@ final class SplitReader {
    */
   Iterator<SlottedPoints> slots(SplitOrder.Step step, int geometry, StarReader reader) {
     SegmentScan split = step.split();
-    Supplier<RowRanges> rows =
-        Suppliers.memoize(() -> split.atHome(context.ranges(), step.filters()));
-    boolean hasBroadcast = false;
-    for (SpatialJoinOperator join : joins) {
-      hasBroadcast |= join.plan.side() instanceof JoinSide.BroadcastSide;
-    }
-    // A window misses most splits, and then nothing need be prepared for them.
-    if ((hasBroadcast ? rows.get() : split.atHome(context.ranges(), List.of())).isEmpty()) {
-      RowRanges _ = step.watcher().apply(new RowRanges());
+    RowRanges rows = split.atHome(context.ranges(), step.filters());
+    if (rows.isEmpty()) {
+      RowRanges _ = step.watcher().apply(rows);
       return Collections.emptyIterator();
     }
     List<RowFilter> windows = new ArrayList<>();
@@ -90,15 +84,8 @@ final class SplitReader {
     if (known == null) {
       return Iterators.transform(rows(step), SlottedPoints::apart);
     }
-    return reader.read(
-        split,
-        known,
-        rows,
-        Suppliers.memoize(() -> split.atHomeUnfiltered(context.ranges(), step.filters())),
-        unread ->
-            step.watcher().apply(unread).isEmpty()
-                ? null
-                : new BlockCursor(split, unread, PlanBuilder.concat(rowFilters(step), windows)));
+    List<RowFilter> filters = PlanBuilder.concat(rowFilters(step), windows);
+    return reader.read(split, known, new BlockCursor(split, step.watcher().apply(rows), filters));
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.geoquilt.join.pipeline;
 
+import org.geoquilt.operator.factory.OperatorFactory;
+import org.geoquilt.join.rollup.RollupReader;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -20,20 +22,27 @@ import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.StarJoin;
 
-/** Gives a partial aggregation its rows. Those of a {@link StarJoin} are never all joined. */
+/**
+ * Gives a partial aggregation its rows. Some may come from rollups, and those of a {@link StarJoin}
+ * are never all joined.
+ */
 final class StarPipeline implements WeightedRows.Source {
   private final List<SpatialJoinOperator> joins = new ArrayList<>();
   private final PartialAggregate grouping;
-  private final JoinContext task;
   private final Iterator<WeightedRows> rows;
 
-  /** The rows of the branch in hand if it is no star, or else the tuples of the batch in hand. */
+  /** Of the branch in hand; null if no rollup can serve it. */
+  private RollupReader rollups;
+
+  /** The rows of the joins in hand if they are no star, or else the tuples of the batch in hand. */
   private BatchSource open;
 
   StarPipeline(PartialAggregate grouping, JoinContext task) {
     this.grouping = grouping;
-    this.task = task;
-    rows = flatMap(StarJoin.branchesOf(grouping.input()).iterator(), this::rowsOf);
+    rows =
+        flatMap(
+            StarJoin.branchesOf(grouping.input()).iterator(),
+            branch -> task.isRestricted() ? join(branch, task) : rowsOf(branch, task));
   }
 
   @Override
@@ -41,11 +50,26 @@ final class StarPipeline implements WeightedRows.Source {
     return rows.hasNext() ? rows.next() : null;
   }
 
-  private Iterator<WeightedRows> rowsOf(Plan branch) {
+  private Iterator<WeightedRows> rowsOf(Plan branch, JoinContext task) {
     close();
-    StarJoin star = StarJoin.of(branch).orElse(null);
+    rollups = RollupReader.open(grouping, branch, task, StarPipeline::new);
+    return rollups == null
+        ? join(branch, task)
+        : Iterators.concat(
+            rollups.totals(),
+            flatMap(rollups.rest().iterator(), rest -> join(rest.rows(), rest.task())));
+  }
+
+  private Iterator<WeightedRows> join(Plan joined, JoinContext task) {
+    closeJoins();
+    StarJoin star = StarJoin.of(joined).orElse(null);
     if (star == null) {
-      return Iterators.transform(read(task.opener.apply(branch)), WeightedRows::of);
+      BatchSource pairs =
+          task.isRestricted()
+              ? OperatorFactory.open(
+                  joined, task.context, (chain, _, _) -> new JoinPipeline(chain, task))
+              : task.opener.apply(joined);
+      return Iterators.transform(read(pairs), WeightedRows::of);
     }
     star.edges().forEach(edge -> joins.add(new SpatialJoinOperator(edge, task)));
     SplitReader splits = new SplitReader(star.scan(), joins, task.context);
@@ -57,7 +81,12 @@ final class StarPipeline implements WeightedRows.Source {
             step -> splits.slots(step, star.geometry(), reader));
     return flatMap(
         batches,
-        points -> flatMap(tuples(points.probes()), tuples -> aggregation.rows(points, tuples)));
+        points -> {
+          if (rollups != null) {
+            rollups.charge(points.points().column(star.geometry()));
+          }
+          return flatMap(tuples(points.probes()), tuples -> aggregation.rows(points, tuples));
+        });
   }
 
   /** Joins one point of each slot, with its slot's number beside it. */
@@ -110,10 +139,18 @@ final class StarPipeline implements WeightedRows.Source {
     }
   }
 
-  @Override
-  public void close() {
+  private void closeJoins() {
     joins.forEach(SpatialJoinOperator::close);
     joins.clear();
     closeSource();
+  }
+
+  @Override
+  public void close() {
+    closeJoins();
+    if (rollups != null) {
+      rollups.close();
+      rollups = null;
+    }
   }
 }

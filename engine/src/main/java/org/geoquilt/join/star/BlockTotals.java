@@ -77,10 +77,15 @@ final class BlockTotals {
     }
     List<IndexedSplit> all = edges.stream().flatMap(edge -> edge.splits().stream()).toList();
     only =
-        all.size() == 1 && ShapeCodes.hasOwnPairs(all.getFirst().shapes().scan)
+        all.size() == 1 && hasOwnPairs(all.getFirst().shapes().scan)
             ? all.getFirst()
             : null;
     positions.defaultReturnValue(-1);
+  }
+
+  /** Whether a join of points keeps every live pair that an index has with this split. */
+  private static boolean hasOwnPairs(SegmentScan scan) {
+    return scan.isAllOfItsPart || (!scan.segment.onlyPoints() && scan.speaksForItsCoverage());
   }
 
   int size() {

@@ -51,11 +51,6 @@ public final class PackedTuples {
     return (int) (column.values().greatest() - column.values().least()) + 2;
   }
 
-  /** Writes the tuples of the rows [from, to). */
-  void read(int from, int to, int[] tuples) {
-    combine(to - from, (numbers, read) -> numbers.copy(from, to, read, 0), tuples);
-  }
-
   /** Returns the tuples of some ascending rows, of which there is at least one. */
   public int[] of(int[] rows) {
     int[] tuples = new int[rows.length];

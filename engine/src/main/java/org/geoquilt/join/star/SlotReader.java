@@ -37,7 +37,6 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   /** Null unless totals may stand for a block. */
   private final BlockTotals totals;
 
-  private final MissingRollups rollups;
   private final Buffers buffers;
 
   /** How many of the buffered points were divided into slots. */
@@ -75,19 +74,17 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       BlockCursor cursor,
       Joins joins,
       StoredTotals needs,
-      MissingRollups rollups,
       Buffers buffers,
       TaskContext context) {
     this.scan = scan;
     this.cursor = cursor;
     this.context = context;
     this.buffers = buffers;
-    this.rollups = rollups;
     enoughRows = scan.rowsInBatch() * 3 / 4 + 1;
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt, BlockRows.SIZE);
     matchSlots = new MatchSlots(joins.edges, buffers.numbering);
     totals =
-        needs.suffice && needs.keyColumns.isEmpty() && !joins.hasWindows
+        needs.suffice && !joins.hasWindows
             ? new BlockTotals(needs, scan, joins.edges, matchSlots, context)
             : null;
   }
@@ -97,17 +94,11 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     while (cursor.hasNext() && buffers.rows.size < enoughRows) {
       context.checkpoint();
       int block = cursor.next();
-      if (rollups.replaces(block)) {
-        continue;
-      }
       boolean isIndexed = !blocksInDoubt.get(block);
       if (totals == null || !isIndexed || !totals.add(block, cursor)) {
         add(block, cursor.select(), isIndexed);
-      } else {
-        rollups.charge(BlockRows.SIZE);
-        if (totals.size() >= enoughRows) {
-          return totals.drain();
-        }
+      } else if (totals.size() >= enoughRows) {
+        return totals.drain();
       }
       if (cursor.endsTracedPart() && buffers.rows.size > 0) {
         break;
@@ -116,10 +107,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     if (buffers.rows.size > 0) {
       return drain();
     }
-    if (totals != null && totals.size() > 0) {
-      return totals.drain();
-    }
-    return rollups.lateBatches().isEmpty() ? endOfData() : rollups.lateBatches().removeLast();
+    return totals != null && totals.size() > 0 ? totals.drain() : endOfData();
   }
 
   private void add(int block, int count, boolean isIndexed) {
@@ -153,7 +141,6 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
     }
     slotted += count;
-    rollups.charge(count);
   }
 
   private SlottedPoints drain() {

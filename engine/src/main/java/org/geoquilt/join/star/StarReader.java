@@ -16,13 +16,12 @@ import org.geoquilt.scan.BlockCursor;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 
-/** Reads the points of a star, one segment after another: from rollups, or else from the rows. */
+/** Reads the points of a star in slots, one segment after another. */
 public final class StarReader {
   private final PartialAggregate grouping;
   private final StarJoin star;
   private final TaskContext context;
   private final List<Integer> columnsOfEdges;
-  private final RollupReader rollups;
   private final SlotReader.Buffers buffers = new SlotReader.Buffers();
 
   public StarReader(PartialAggregate grouping, StarJoin star, TaskContext context) {
@@ -30,33 +29,13 @@ public final class StarReader {
     this.star = star;
     this.context = context;
     columnsOfEdges = star.columnsOfEdges();
-    rollups = new RollupReader(star.scan(), context);
   }
 
-  /**
-   * Reads one split to its end, before the next is begun.
-   *
-   * @param wanted the rows that a scan of the whole split would read
-   * @param joinable the rows at home in the task, less some that a join would drop. The scan's
-   *     filter must have had no say, since a rollup serves other filters too
-   * @param cursors opens a cursor over the rows that no rollup has, or gives null if there are none
-   */
-  public Iterator<SlottedPoints> read(
-      SegmentScan split,
-      SlotReader.Joins joins,
-      Supplier<RowRanges> wanted,
-      Supplier<RowRanges> joinable,
-      Function<RowRanges, BlockCursor> cursors) {
+  /** Reads one split to its end, before the next is begun. */
+  public Iterator<SlottedPoints> read(SegmentScan split, SlotReader.Joins joins, BlockCursor rows) {
     StoredTotals needs = new StoredTotals(grouping, star, split.segment);
-    RollupReader.Result rolledUp = rollups.read(split, joins, needs, wanted, joinable);
-    BlockCursor cursor = cursors.apply(rolledUp.unread());
-    return cursor == null
-        ? rolledUp.batches().iterator()
-        : Iterators.concat(
-            rolledUp.batches().iterator(),
-            Iterators.transform(
-                new SlotReader(split, cursor, joins, needs, rolledUp.missing(), buffers, context),
-                this::divide));
+    return Iterators.transform(
+        new SlotReader(split, rows, joins, needs, buffers, context), this::divide);
   }
 
   /** Divides the slots further, by the columns that the edges read. */

@@ -18,7 +18,7 @@ import org.geoquilt.storage.Segment;
 
 /**
  * What an aggregation needs of one segment's points, if a count and some sums may stand for all the
- * points that agree in their matches and in a few columns. Only such totals outlast a task.
+ * points that agree in their matches. {@link BlockTotals} keeps those.
  */
 final class StoredTotals {
   private final PartialAggregate grouping;
@@ -31,10 +31,7 @@ final class StoredTotals {
   /** By the position of a call, that of its sum. */
   private final Map<Integer, Integer> sumOfCall = new HashMap<>();
 
-  /** The scan's columns in which the points must agree. */
-  final List<Integer> keyColumns;
-
-  /** Whether every call can take one point in place of many. */
+  /** Whether nothing else of the points is read, and every call can take one in place of many. */
   final boolean suffice;
 
   StoredTotals(PartialAggregate grouping, StarJoin star, Segment segment) {
@@ -57,8 +54,9 @@ final class StoredTotals {
         call.columns().forEach(column -> read.or(star.columns().get(column).inputs()));
       }
     }
-    keyColumns = read.get(0, star.slotColumn()).stream().boxed().toList();
-    suffice = grouping.calls().stream().allMatch(Accumulators::takesWeights);
+    suffice =
+        read.get(0, star.slotColumn()).isEmpty()
+            && grouping.calls().stream().allMatch(Accumulators::takesWeights);
   }
 
   /** Returns null unless the call reads only one stored column, which has no NULL. */

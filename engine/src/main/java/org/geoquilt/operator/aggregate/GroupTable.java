@@ -13,13 +13,13 @@ import org.geoquilt.operator.key.RowCoder;
  * The hash table of an aggregation: the groups seen so far, in memory, with each call's running
  * value.
  */
-final class GroupTable {
+public final class GroupTable {
   private final GroupingSpec grouping;
   private final RowCoder keys;
   private final Representatives shown;
   private final GroupStates values;
 
-  GroupTable(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
+  public GroupTable(GroupingSpec grouping, boolean unordered, Runnable checkpoint) {
     this.grouping = grouping;
     keys = new RowCoder(grouping.keyTypes());
     shown = new Representatives(grouping.keyTypes());
@@ -44,7 +44,7 @@ final class GroupTable {
                 Ints.concat(runStarts, new int[] {keyValues.size()}), groups, groups.length));
   }
 
-  void addStates(Batch states) {
+  public void addStates(Batch states) {
     int[] groups = groupsOf(grouping.keysOfStates(states));
     values.makeRoom(size());
     List<Vector> columns = states.columns();
@@ -65,12 +65,12 @@ final class GroupTable {
     return (KeyCount) values.accumulator(call);
   }
 
-  int size() {
+  public int size() {
     return keys.size();
   }
 
   /** What the table holds, and as much again: its arrays double, and its states are copied out. */
-  long peakBytes() {
+  public long peakBytes() {
     return 2 * (keys.bytes() + shown.bytes() + values.bytes());
   }
 
@@ -78,7 +78,7 @@ final class GroupTable {
     return BatchSource.inSlices(size(), batchRows, this::states);
   }
 
-  private Batch states(int from, int to) {
+  public Batch states(int from, int to) {
     return keysOf(from, to).beside(values.states(from, to));
   }
 

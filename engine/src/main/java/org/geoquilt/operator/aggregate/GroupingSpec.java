@@ -24,6 +24,17 @@ public record GroupingSpec(List<Type> rowTypes, List<Type> keyTypes, List<Aggreg
     return List.copyOf(types);
   }
 
+  /** Returns where each call's state begins in a state row, and then the number of columns. */
+  public int[] firstStates() {
+    int[] firsts = new int[calls.size() + 1];
+    firsts[0] = keyTypes.size();
+    List<Accumulator> all = accumulators(false, () -> {});
+    for (int call = 0; call < calls.size(); call++) {
+      firsts[call + 1] = firsts[call] + all.get(call).stateTypes().size();
+    }
+    return firsts;
+  }
+
   List<Accumulator> accumulators(boolean unordered, Runnable checkpoint) {
     return calls.stream()
         .map(call -> Accumulators.of(call, rowTypes, unordered, checkpoint))

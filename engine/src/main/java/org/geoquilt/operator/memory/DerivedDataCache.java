@@ -135,6 +135,10 @@ public final class DerivedDataCache {
     values.put(new Key(identity(segment), what), new Value(value, bytes));
   }
 
+  public void remove(Segment segment, Object what) {
+    values.invalidate(new Key(identity(segment), what));
+  }
+
   /** The {@link #value}, or null if the cache does not have it. */
   public <V> V valueIfPresent(Segment segment, Object what, Class<V> type) {
     Value known = values.getIfPresent(new Key(identity(segment), what));

@@ -1,0 +1,189 @@
+package org.geoquilt.join.rollup;
+
+import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.scan.RowRanges;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.operator.aggregate.PartialAggregation;
+import org.geoquilt.scan.LiveRows;
+import org.geoquilt.data.vector.LongVector;
+import java.util.List;
+import org.geoquilt.storage.Segment;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import org.geoquilt.data.vector.BatchSource;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.plan.PartialAggregate;
+import java.util.Arrays;
+import java.math.BigDecimal;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.scan.SegmentScan;
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.geoquilt.data.vector.Vector;
+
+/** Aggregates some scanned rows into {@link Cells}, with the ordinary operators. For one task. */
+final class CellBuilder {
+  /** There may be so many cells, and one more for each {@link #ROWS_A_CELL} scanned rows. */
+  private static final int FREE_CELLS = 1 << 16;
+
+  private static final int ROWS_A_CELL = 4;
+  private static final long MOST_BYTES = 16 << 20;
+
+  /** A query waits for the build, so that ends after about a quarter of a second. */
+  private static final long MOST_PAIRS = 1 << 24;
+
+  /** Says that the cells would save too little, or take too long. */
+  static final class TooLargeException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooLargeException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final RollupPlan plan;
+  private final JoinedSegments joined;
+  private final RollupReader.Joiner joiner;
+  private final JoinContext local;
+  private final List<Type> types;
+
+  CellBuilder(RollupPlan plan, JoinedSegments joined, RollupReader.Joiner joiner, JoinContext task) {
+    this.plan = plan;
+    this.joined = joined;
+    this.joiner = joiner;
+    local = new JoinContext(new LocalContext(task.context), task.opener);
+    types = plan.cellGrouping().stateTypes();
+  }
+
+  /**
+   * Returns the states of some rows of one segment, with the positions of the pivot's shapes. It
+   * fails if an expression does, which may be for a row that no query needs.
+   *
+   * @param evenIfDeleted whether all the rows count that the policy shows
+   */
+  Batch aggregate(Segment segment, RowRanges rows, boolean evenIfDeleted) {
+    JoinedSegments.Term term =
+        joined.ofCells(
+            local,
+            scan -> {
+              if (!scan.segment.equals(segment)) {
+                return null;
+              }
+              SegmentScan some = (evenIfDeleted ? scan.withAllVersions() : scan).only(rows);
+              return segment.onlyPoints() ? some : joined.shapes(some, true);
+            });
+    PartialAggregate grouping =
+        new PartialAggregate(
+            term.chain().plan(), PlanBuilder.positions(0, plan.keyCount()), plan.cellCalls, types);
+    MemoryBudget budget = local.context.memory();
+    List<Batch> batches = new ArrayList<>();
+    long cells = 0;
+    long bytes = 0;
+    try (MemoryReservation memory = budget.reserve("a rollup");
+        BatchSource states =
+            new PartialAggregation(
+                grouping, bounded(joiner.open(grouping, term.task())), local.opener, budget)) {
+      for (Batch batch = states.next(); batch != null; batch = states.next()) {
+        batches.add(batch.flat());
+        cells += batch.size();
+        bytes += HeapSize.of(batches.getLast());
+        if (cells > FREE_CELLS + rows.rows() / ROWS_A_CELL || bytes > MOST_BYTES) {
+          throw new TooLargeException();
+        }
+        memory.resize(3 * bytes);
+      }
+      Batch all = Batch.concat(types, batches);
+      return plan.pivot == RollupPlan.NONE || all.size() == 0 ? all : withPositions(all, term);
+    }
+  }
+
+  private static WeightedRows.Source bounded(WeightedRows.Source source) {
+    return new WeightedRows.Source() {
+      private long pairs;
+
+      @Override
+      public WeightedRows next() {
+        WeightedRows rows = source.next();
+        pairs += rows == null ? 0 : rows.rows().size();
+        if (pairs > MOST_PAIRS) {
+          throw new TooLargeException();
+        }
+        return rows;
+      }
+
+      @Override
+      public void close() {
+        source.close();
+      }
+    };
+  }
+
+  /** Replaces the ids of the pivot's rows. A shape may be in several segments, and any will do. */
+  private Batch withPositions(Batch states, JoinedSegments.Term term) {
+    long[] ids = ((LongVector) states.column(plan.dimensions.size())).values();
+    LongSet unplaced = new LongOpenHashSet(ids);
+    Long2LongMap positions = new Long2LongOpenHashMap(unplaced.size());
+    for (SegmentScan scan : term.task().segmentScans(term.chain().edges().get(plan.pivot))) {
+      long place = joined.pivotSegments().indexOf(scan.segment);
+      LiveRows present = new LiveRows(scan);
+      for (int row = 0; row < scan.segment.rows() && !unplaced.isEmpty(); row++) {
+        long id = scan.segment.rowId(row);
+        if (unplaced.contains(id) && present.contains(row)) {
+          unplaced.remove(id);
+          positions.put(id, place << Integer.SIZE | row);
+        }
+      }
+      local.context.checkpoint();
+    }
+    if (!unplaced.isEmpty()) {
+      throw new IllegalStateException("a joined shape is in no segment");
+    }
+    List<Vector> columns = new ArrayList<>(states.columns());
+    columns.set(
+        plan.dimensions.size(), new LongVector(Arrays.stream(ids).map(positions::get).toArray()));
+    return new Batch(states.size(), columns);
+  }
+
+  /**
+   * Returns what turns the cells of a chunk with some deleted rows into those with others. It is
+   * null if the calls cannot forget a row that they have seen.
+   */
+  Cells correction(Segment segment, RowRanges restored, RowRanges removed) {
+    List<Batch> parts = new ArrayList<>();
+    if (!removed.isEmpty()) {
+      Batch lost = aggregate(segment, removed, true);
+      if (lost.size() > 0 && !plan.canSubtract()) {
+        return null;
+      }
+      parts.add(lost.size() == 0 ? lost : negated(lost));
+    }
+    if (!restored.isEmpty()) {
+      parts.add(aggregate(segment, restored, true));
+    }
+    return new Cells(plan, Batch.concat(types, parts));
+  }
+
+  /** The states are counts, and sums with their carries. */
+  private Batch negated(Batch states) {
+    List<Vector> columns = new ArrayList<>(states.columns());
+    for (int column = plan.keyCount(); column < columns.size(); column++) {
+      Object[] values = new Object[states.size()];
+      for (int row = 0; row < values.length; row++) {
+        values[row] =
+            switch (states.column(column).get(row)) {
+              case null -> null;
+              case Long number when number == Long.MIN_VALUE -> throw new TooLargeException();
+              case Long number -> -number;
+              case Object carry -> ((BigDecimal) carry).negate();
+            };
+      }
+      columns.set(column, Vector.of(types.get(column), values));
+    }
+    return new Batch(states.size(), columns);
+  }
+}

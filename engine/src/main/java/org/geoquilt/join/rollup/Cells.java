@@ -1,0 +1,172 @@
+package org.geoquilt.join.rollup;
+
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.HeapSize;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.operator.key.RowsByCode;
+import java.util.Iterator;
+import org.geoquilt.data.vector.LongVector;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.geoquilt.operator.key.RowCoder;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.type.Type;
+import java.util.Arrays;
+import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.operator.aggregate.GroupTable;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.geoquilt.operator.key.ColumnCoder;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.Batch;
+import java.util.ArrayList;
+import java.util.Objects;
+import org.geoquilt.data.vector.Vector;
+
+/**
+ * Aggregated rows, in <em>slices</em> that a task takes or leaves whole. If the plan has
+ * dimensions, a slice has one tuple of their values; or else one shape of the pivot. A group may be
+ * in several cells. Immutable, and it refers to no segment.
+ */
+final class Cells {
+  /** So many consecutive slices of tuples are also kept merged, since filters are often ranges. */
+  private static final int SLICES_A_RUN = 32;
+
+  /** Runs are kept if they have so many times fewer cells. */
+  private static final int LEAST_GAIN_OF_RUNS = 4;
+
+  /** For each slice, the scan's columns with its tuple; null if there are no dimensions. */
+  final Batch tuples;
+
+  /** For each slice, its shape's position; null if there are dimensions, or there is no pivot. */
+  final long[] shapes;
+
+  final int slices;
+
+  /** The first cell of each slice, then that of each run if those are kept, and then the end. */
+  private final int[] starts;
+
+  /** The shape's position if there is a pivot, then the inner keys, then the calls' states. */
+  private final Batch rows;
+
+  /** Takes states whose keys are the dimensions, the pivot's position and the inner keys. */
+  Cells(RollupPlan plan, Batch states) {
+    int dimensions = plan.dimensions.size();
+    List<Type> types = plan.cellGrouping().stateTypes();
+    int sliceKeys = dimensions > 0 || plan.pivot == RollupPlan.NONE ? dimensions : 1;
+    Batch keys = states.select(PlanBuilder.positions(0, sliceKeys));
+    RowCoder coder = new RowCoder(types.subList(0, sliceKeys));
+    int[] codes = coder.encode(keys);
+    slices = states.size() == 0 ? 0 : coder.size();
+    Batch distinct = coder.decode(0, slices).flat();
+    int[] order = RowNumbers.range(0, slices);
+    if (sliceKeys > 0 && distinct.column(0) instanceof LongVector first) {
+      LongArrays.quickSortIndirect(order, first.values());
+    }
+    int[] rank = new int[slices];
+    for (int place = 0; place < slices; place++) {
+      rank[order[place]] = place;
+    }
+    distinct = distinct.take(order).flat();
+    tuples = dimensions == 0 ? null : asScanned(plan, distinct);
+    shapes = sliceKeys > dimensions ? ((LongVector) distinct.column(0)).values() : null;
+    RowsByCode sorted = RowsByCode.of(RowNumbers.take(rank, codes), slices);
+    List<Type> keptTypes = types.subList(dimensions, types.size());
+    Batch kept =
+        states.select(PlanBuilder.positions(dimensions, types.size())).take(sorted.rows()).flat();
+    IntArrayList bounds = new IntArrayList(sorted.starts());
+    Batch runs = dimensions == 0 ? null : runs(plan, kept, bounds);
+    starts = bounds.toIntArray();
+    rows = compact(runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
+  }
+
+  private static Batch asScanned(RollupPlan plan, Batch values) {
+    List<Vector> columns = new ArrayList<>();
+    for (Type type : plan.chain.scan().types()) {
+      int dimension = plan.dimensions.indexOf(columns.size());
+      columns.add(
+          dimension < 0 ? Vector.constant(type, null, values.size()) : values.column(dimension));
+    }
+    return new Batch(values.size(), columns);
+  }
+
+  /** Returns the merged cells of the whole runs and adds their ends, or else returns null. */
+  private Batch runs(RollupPlan plan, Batch cells, IntArrayList bounds) {
+    GroupingSpec grouping = plan.mergedGrouping(plan.pivot != RollupPlan.NONE);
+    List<Batch> runs = new ArrayList<>();
+    IntArrayList ends = new IntArrayList();
+    int size = 0;
+    for (int end = SLICES_A_RUN; end <= slices; end += SLICES_A_RUN) {
+      GroupTable table = new GroupTable(grouping, false, () -> {});
+      table.addStates(cells.slice(bounds.getInt(end - SLICES_A_RUN), bounds.getInt(end)));
+      runs.add(table.states(0, table.size()));
+      size += table.size();
+      ends.add(cells.size() + size);
+      if (size > cells.size() / LEAST_GAIN_OF_RUNS) {
+        return null;
+      }
+    }
+    bounds.addAll(ends);
+    return Batch.concat(grouping.stateTypes(), runs);
+  }
+
+  /** Texts become dictionaries, and columns that have only NULLs become constants. */
+  private static Batch compact(Batch flat, List<Type> types) {
+    List<Vector> columns = new ArrayList<>();
+    for (Vector column : flat.columns()) {
+      Type type = types.get(columns.size());
+      if (type == Type.TEXT) {
+        ColumnCoder coder = new ColumnCoder(type);
+        int[] codes = coder.encode(column);
+        columns.add(new DictionaryVector(coder.decode(RowNumbers.range(0, coder.size())), codes));
+      } else if (column instanceof ObjectVector(Object[] values)
+          && Arrays.stream(values).allMatch(Objects::isNull)) {
+        columns.add(Vector.constant(type, null, values.length));
+      } else {
+        columns.add(column);
+      }
+    }
+    return new Batch(flat.size(), columns);
+  }
+
+  /** Returns batches that add up to the cells of some slices, which ascend. */
+  Iterator<Batch> of(int[] wanted, boolean withShapes) {
+    IntArrayList taken = new IntArrayList();
+    boolean hasRuns = starts.length > slices + 1;
+    for (int i = 0; i < wanted.length; i++) {
+      int slice = wanted[i];
+      int last = i + SLICES_A_RUN - 1;
+      if (hasRuns
+          && slice % SLICES_A_RUN == 0
+          && last < wanted.length
+          && wanted[last] == slice + SLICES_A_RUN - 1) {
+        slice = slices + slice / SLICES_A_RUN;
+        i = last;
+      }
+      int at = taken.size();
+      taken.size(at + starts[slice + 1] - starts[slice]);
+      int[] cells = taken.elements();
+      for (int cell = starts[slice]; cell < starts[slice + 1]; cell++) {
+        cells[at++] = cell;
+      }
+    }
+    Batch all =
+        shapes == null || withShapes
+            ? rows
+            : rows.select(PlanBuilder.positions(1, rows.columns().size()));
+    return IntStream.range(0, Math.ceilDiv(taken.size(), Batch.TARGET_ROWS))
+        .map(part -> part * Batch.TARGET_ROWS)
+        .mapToObj(
+            from ->
+                all.take(
+                    Arrays.copyOfRange(
+                        taken.elements(), from, Math.min(taken.size(), from + Batch.TARGET_ROWS))))
+        .iterator();
+  }
+
+  long heapBytes() {
+    return HeapSize.retainedBy(rows)
+        + (tuples == null ? 0 : HeapSize.of(tuples))
+        + (long) (Integer.BYTES + Long.BYTES) * starts.length;
+  }
+}

@@ -1,0 +1,358 @@
+package org.geoquilt.join.rollup;
+
+import org.geoquilt.operator.aggregate.WeightedRows;
+import java.util.Comparator;
+import org.geoquilt.plan.JoinStrategy;
+import com.google.common.collect.Iterators;
+import org.geoquilt.scan.RowRanges;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.scan.BlockRows;
+import java.util.function.Supplier;
+import org.geoquilt.join.JoinContext;
+import java.util.HashSet;
+import java.util.HashMap;
+import org.geoquilt.scan.Amortized;
+import java.util.Iterator;
+import org.geoquilt.plan.JoinSide;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.BitSet;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import java.util.List;
+import org.geoquilt.storage.Segment;
+import com.google.common.hash.HashCode;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.operator.TaskContext;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.geoquilt.scan.SegmentScan;
+import java.util.ArrayList;
+import com.google.common.collect.Sets;
+import com.google.common.base.Suppliers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.join.star.PackedTuples;
+
+/**
+ * Reads what it can of an aggregation's input from {@link Rollup}s, builds those once the same
+ * joins have been asked for often enough, and says what is left to join afresh. For one task.
+ */
+public final class RollupReader implements AutoCloseable {
+  /**
+   * Each chunk of so many points has its own rollup. So a task with other ranges finds most of the
+   * rollups that it needs, and no task builds for long.
+   */
+  private static final int CHUNK_ROWS = 1 << 21;
+
+  /** A smaller segment is likely to be merged before its rollup has paid. */
+  private static final int LEAST_POINTS = 1 << 14;
+
+  private static final int LEAST_SHAPES = 1 << 10;
+
+  /** The most tuples that the columns of a filter may have, to become dimensions. */
+  private static final int MOST_TUPLES = 1 << 14;
+
+  /** Building a rollup costs as much as aggregating all its rows so many times. */
+  private static final int PASSES_A_BUILD = 3;
+
+  /** Finding the wanted rows among so many costs as much as aggregating one. */
+  private static final int FILTERED_ROWS_A_ROW = 8;
+
+  /** The unit in which work is paid, in aggregated rows. */
+  private static final int ROWS_A_UNIT = 64;
+
+  /** A task builds no more rollups once it has read so many rows for them. */
+  private static final int MOST_ROWS_A_TASK = 3 * CHUNK_ROWS;
+
+  /** Runs the joins below a grouping, without rollups. */
+  public interface Joiner {
+    WeightedRows.Source open(PartialAggregate grouping, JoinContext task);
+  }
+
+  /** Some rows that must be joined afresh, and the context that restricts their scans. */
+  public record Rest(Plan rows, JoinContext task) {}
+
+  /** How a plan has fared. Threads may race on it, which only delays a choice. */
+  private static final class History {
+    int asked;
+    int built;
+    int tooLarge;
+
+    /** How many tasks are scanning rows that this plan has no rollup of. */
+    final AtomicInteger scanning = new AtomicInteger();
+  }
+
+  private record HistoryKey(HashCode plan) {}
+
+  /**
+   * All that a chunk's rollup depends on, besides its segment.
+   *
+   * @param rows the bounds of the chunk's ranges of rows
+   * @param generation grows with the number of those that are deleted
+   */
+  private record Key(HashCode plan, IntList rows, List<Object> joined, int generation) {}
+
+  private final JoinContext task;
+  private final TaskContext context;
+  private final RollupPlan plan;
+  private final History history;
+  private final JoinedSegments joined;
+  private final Supplier<CellBuilder> builder;
+  private final Evaluator liftedFilter;
+
+  /** Only tests take a path that is not worthwhile, and so get several chunks from few rows. */
+  private final int chunkRows;
+
+  private final List<List<KeptTotals.Selection>> chunks = new ArrayList<>();
+
+  /** By segment, the rows that rollups have, and the accounts of the chunks that have none yet. */
+  private final Map<Segment, RowRanges> keptRows = new HashMap<>();
+
+  private final Map<Segment, Map<Integer, Amortized<Rollup>>> accounts = new HashMap<>();
+  private int rowsBuilt;
+  private KeptTotals totals;
+
+  private RollupReader(RollupPlan plan, History history, JoinContext task, Joiner joiner) {
+    this.plan = plan;
+    this.history = history;
+    this.task = task;
+    context = task.context;
+    joined = new JoinedSegments(plan, task);
+    builder = Suppliers.memoize(() -> new CellBuilder(plan, joined, joiner, task));
+    liftedFilter = plan.dimensions.isEmpty() ? null : ExpressionCompiler.compile(plan.liftedFilter);
+    chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
+  }
+
+  /** Returns null if no rollup can serve these rows, which are some of the grouping's input. */
+  public static RollupReader open(
+      PartialAggregate grouping, Plan rows, JoinContext task, Joiner joiner) {
+    JoinChain chain = JoinChain.of(rows);
+    if (chain == null) {
+      return null;
+    }
+    List<SegmentScan> scans = new ArrayList<>(task.segmentScans(chain.scan()));
+    Set<Integer> srids = new HashSet<>();
+    chain.edges().stream()
+        .flatMap(edge -> edge.side().withNested())
+        .filter(JoinSide.IndexedSide.class::isInstance)
+        .forEach(side -> srids.addAll(((JoinSide.IndexedSide) side).geometry().srids()));
+    scans.removeIf(scan -> !suits(scan, chain, srids, task.context));
+    if (scans.isEmpty()) {
+      return null;
+    }
+    Segment largest =
+        Collections.max(scans, Comparator.comparingInt(scan -> scan.segment.rows())).segment;
+    RollupReader reader = choose(grouping, chain, largest, task, joiner);
+    if (reader != null) {
+      scans.forEach(reader::read);
+      reader.history.scanning.addAndGet(reader.accounts.isEmpty() ? 0 : 1);
+    }
+    return reader;
+  }
+
+  /** A shape that is in several of the worker's segments could be counted in each. */
+  private static boolean suits(
+      SegmentScan scan, JoinChain chain, Set<Integer> srids, TaskContext context) {
+    Segment segment = scan.segment;
+    boolean points = segment.onlyPoints();
+    return (points || scan.isAllOfItsPart)
+        && chain.edges().stream()
+            .allMatch(edge -> points ? edge.strategy() == JoinStrategy.COLOCATED : edge.readsRims())
+        && Sets.union(srids, segment.srids()).size() <= 1
+        && context.takesFastPath(segment.ownRows() >= (points ? LEAST_POINTS : LEAST_SHAPES));
+  }
+
+  /**
+   * Takes the first plan that recurs about as often as any. So a filter is left out of the cells
+   * only if it does differ between queries.
+   */
+  private static RollupReader choose(
+      PartialAggregate grouping, JoinChain chain, Segment largest, JoinContext task, Joiner joiner) {
+    List<Integer> filtered =
+        RollupPlan.unguardedFilter(chain.scan()).inputs().stream().boxed().toList();
+    boolean mayLift =
+        !filtered.isEmpty()
+            && filtered.stream()
+                .map(chain.scan().types()::get)
+                .allMatch(type -> type.storage() == Type.Storage.LONG || type == Type.TEXT)
+            && PackedTuples.of(chain.scan(), filtered, largest, MOST_TUPLES) != null;
+    int geometry = chain.scan().columns().indexOf(largest.tiledColumn());
+    TaskContext context = task.context;
+    RollupPlan best = null;
+    History ofBest = null;
+    for (var plans = RollupPlan.candidates(grouping, chain, geometry, mayLift); plans.hasNext(); ) {
+      RollupPlan plan = plans.next();
+      History history =
+          context.memory().cache().value(largest, new HistoryKey(plan.digest), History::new, _ -> 0);
+      history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
+      if (context.takesFastPath(history.asked > 1)
+          && (best == null || (history.tooLarge <= history.built && isBetter(history, ofBest)))) {
+        best = plan;
+        ofBest = history;
+        if (history.built > history.tooLarge && context.takesFastPath(true)) {
+          break;
+        }
+      }
+    }
+    return best == null ? null : new RollupReader(best, ofBest, task, joiner);
+  }
+
+  private static boolean isBetter(History history, History earlier) {
+    return earlier.tooLarge > earlier.built || history.asked / 2 > earlier.asked;
+  }
+
+  private void read(SegmentScan scan) {
+    Segment segment = scan.segment;
+    if (!segment.onlyPoints()) {
+      RowRanges all = new RowRanges();
+      all.add(0, segment.rows());
+      // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
+      read(scan, 0, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges));
+      return;
+    }
+    RowRanges atHome = scan.atHomeUnfiltered(context.ranges());
+    BitSet some = atHome.groups(chunkRows);
+    for (int chunk = some.nextSetBit(0); chunk >= 0; chunk = some.nextSetBit(chunk + 1)) {
+      BitSet only = new BitSet();
+      only.set(chunk);
+      RowRanges rows = atHome.within(only, chunkRows);
+      KeyRanges keys =
+          KeyRanges.of(segment.homeKey(rows.first()), segment.homeKey(rows.end() - 1) + 1);
+      read(scan, chunk, rows, joined.keyFor(keys));
+    }
+  }
+
+  private void read(SegmentScan scan, int chunk, RowRanges rows, List<Object> joinedKey) {
+    Segment segment = scan.segment;
+    if (scan.trulyDeleted.countIn(rows.first(), rows.end()) > (rows.end() - rows.first()) / 2) {
+      return;
+    }
+    int[] deleted = scan.trulyDeleted.among(rows);
+    Key key =
+        new Key(plan.digest, rows.bounds(), joinedKey, deleted.length / Rollup.DELETIONS_A_ROLLUP);
+    Amortized<Rollup> account = new Amortized<>(context, segment, key, Rollup.class);
+    if (account.get() == null) {
+      int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
+      // Tasks that overlap pay in advance, or many would begin to scan before any had paid.
+      int work = history.scanning.get() > 0 ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
+      if (rowsBuilt < MOST_ROWS_A_TASK) {
+        account.pay(
+            work, PASSES_A_BUILD * pass, () -> build(segment, rows, deleted), Rollup::heapBytes);
+      } else {
+        account.charge(work);
+      }
+      account.awaitBuild();
+    }
+    Rollup rollup = account.get();
+    if (rollup == null) {
+      accounts.computeIfAbsent(segment, _ -> new HashMap<>()).put(chunk, account);
+    } else if (!rollup.equals(Rollup.TOO_LARGE)) {
+      List<Cells> cells = unlessItFails(() -> rollup.with(deleted, segment, builder), null);
+      List<KeptTotals.Selection> selected =
+          cells == null ? null : unlessItFails(() -> select(cells), null);
+      if (cells == null) {
+        account.discard();
+      } else if (selected != null) {
+        chunks.add(selected);
+        keptRows.computeIfAbsent(segment, _ -> new RowRanges()).addAll(rows);
+      }
+    }
+  }
+
+  /** Returns null after a failure, which may be for a row that no query needs. */
+  private Rollup build(Segment segment, RowRanges rows, int[] deleted) {
+    rowsBuilt += rows.rows();
+    Rollup built =
+        unlessItFails(
+            () -> new Rollup(new Cells(plan, builder.get().aggregate(segment, rows, false)), deleted),
+            Rollup.TOO_LARGE);
+    if (built == null || built.equals(Rollup.TOO_LARGE)) {
+      history.tooLarge++;
+    } else {
+      history.built++;
+    }
+    return built;
+  }
+
+  private <T> T unlessItFails(Supplier<T> work, T ifTooLarge) {
+    try {
+      return work.get();
+    } catch (CellBuilder.TooLargeException _) {
+      return ifTooLarge;
+    } catch (SqlException _) {
+      // If the query has been cancelled, this says so again.
+      context.checkpoint();
+      return null;
+    }
+  }
+
+  /** The filter may fail for values that only deleted rows have. */
+  private List<KeptTotals.Selection> select(List<Cells> all) {
+    return all.stream()
+        .map(
+            cells ->
+                new KeptTotals.Selection(
+                    cells, liftedFilter == null || cells.slices == 0 ? null : liftedFilter.select(cells.tuples)))
+        .toList();
+  }
+
+  /** Returns the grouping's rows that come from rollups. */
+  public Iterator<WeightedRows> totals() {
+    if (chunks.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    totals = new KeptTotals(plan, joined, chunks, task);
+    return Iterators.concat(totals);
+  }
+
+  /** Returns all the others. */
+  public List<Rest> rest() {
+    JoinChain chain = plan.original;
+    List<JoinedSegments.Term> terms = new ArrayList<>();
+    JoinContext unkept = task.restricting(chain.scan(), scan -> restrict(scan, false));
+    if (!unkept.segmentScans(chain.scan()).isEmpty()) {
+      terms.add(new JoinedSegments.Term(chain, unkept));
+    }
+    if (!chunks.isEmpty()) {
+      terms.addAll(joined.laterTerms(scan -> restrict(scan, true)));
+    }
+    return terms.stream().map(term -> new Rest(term.chain().plan(), term.task())).toList();
+  }
+
+  /** Returns a scan of the rows that rollups have, or of the others; null if there are none. */
+  private SegmentScan restrict(SegmentScan scan, boolean toKept) {
+    RowRanges kept = keptRows.get(scan.segment);
+    if (kept == null) {
+      return toKept ? null : scan;
+    } else if (!scan.segment.onlyPoints()) {
+      return joined.shapes(scan, toKept);
+    }
+    RowRanges rows = toKept ? kept : scan.atHomeUnfiltered(context.ranges()).minus(kept);
+    return rows.isEmpty() ? null : scan.only(rows);
+  }
+
+  /** Notes that some stored rows have been aggregated afresh. */
+  public void charge(Vector rows) {
+    if (rows instanceof StoredColumn stored && stored.size() > 0) {
+      Amortized<Rollup> account =
+          accounts.getOrDefault(stored.segment, Map.of()).get(stored.rows[0] / chunkRows);
+      if (account != null) {
+        account.charge(stored.size() / ROWS_A_UNIT);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    history.scanning.addAndGet(accounts.isEmpty() ? 0 : -1);
+    accounts.clear();
+    if (totals != null) {
+      totals.close();
+    }
+  }
+}
