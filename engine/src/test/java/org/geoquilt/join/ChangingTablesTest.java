@@ -136,13 +136,8 @@ class ChangingTablesTest {
         return;
       }
       int[] rows = random.ints(table.equals(areas) ? 1 : 5, 0, segment.rows()).distinct().toArray();
-      List<Presence> presences = new ArrayList<>();
-      for (int row : rows) {
-        Geometry shape = (Geometry) segment.read(GEOMETRY, new int[] {row}).get(0);
-        presences.add(Presence.of(shape, segment.rowId(row)));
-      }
       long[] ids = IntStream.of(rows).mapToLong(segment::rowId).toArray();
-      TestSegments names = TestSegments.tombstones(100L + versions.size(), ids, presences);
+      TestSegments names = table.tombstonesOf(100L + versions.size(), ids);
       List<Split> tombstones = new ArrayList<>(before.tombstones());
       tombstones.add(new Split(names.covering(KeyRanges.ALL), KeyRanges.ALL));
       version.put(table.id, new TableSegments(KeyRanges.ALL, before.rows(), tombstones));

@@ -1,5 +1,7 @@
 package org.geoquilt.join;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -42,6 +44,7 @@ public final class RandomTable {
   final List<Object[]> rows = new ArrayList<>();
 
   private final List<Presence> livePresences = new ArrayList<>();
+  private final Map<Long, Presence> presenceById = new TreeMap<>();
   private boolean hasNulls = true;
   private final List<Part> records = new ArrayList<>();
   private final List<Presence> presences = new ArrayList<>();
@@ -78,7 +81,7 @@ public final class RandomTable {
     addPart(random, kind, rowLimit);
   }
 
-  private void addPart(Random random, Supplier<Geometry> kind, int rowLimit) {
+  void addPart(Random random, Supplier<Geometry> kind, int rowLimit) {
     long part = 10 * id + records.size();
     int ordinaryVertices = random.nextBoolean() ? random.nextInt(3, 12) : Integer.MAX_VALUE;
     long[] rowIds =
@@ -106,6 +109,9 @@ public final class RandomTable {
             part, new SegmentSchema(TYPES, GEOMETRY), Batch.ofRows(TYPES, stored), rowIds, where));
     records.add(new Part(part, false, rowIds.length, KeyRanges.ALL, summary));
     presences.addAll(where);
+    for (int row = 0; row < rowIds.length; row++) {
+      presenceById.put(rowIds[row], where.get(row));
+    }
 
     int deleted = random.nextInt(3) == 0 ? rowIds.length / 4 : 0;
     if (deleted > 0) {
@@ -121,6 +127,16 @@ public final class RandomTable {
   public TestSegments tombstonesOfAll() {
     return TestSegments.tombstones(
         10 * id + 9, rows.stream().mapToLong(row -> (Long) row[0]).toArray(), livePresences);
+  }
+
+  /** Returns a part that deletes some rows, and that the table does not have. */
+  TestSegments tombstonesOf(long part, long[] rowIds) {
+    return TestSegments.tombstones(
+        part, rowIds, LongStream.of(rowIds).mapToObj(presenceById::get).toList());
+  }
+
+  List<Long> rowIds() {
+    return List.copyOf(presenceById.keySet());
   }
 
   public LongStream homeKeys() {

@@ -73,7 +73,7 @@ class RollupTest {
     worker.fastPaths = worthwhile -> worthwhile;
     for (int deleted : new int[] {0, 100, 9000, 9500, 9200, 50}) {
       deleteFirst(deleted);
-      for (int run = 0; run < 5; run++) {
+      for (int run = 0; run < 30; run++) {
         worker.counts.clear();
         assertThat(count(">=", 0)).isEqualTo(POINTS - deleted);
       }

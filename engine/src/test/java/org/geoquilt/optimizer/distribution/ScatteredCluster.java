@@ -1,5 +1,7 @@
 package org.geoquilt.optimizer.distribution;
 
+import java.util.function.Predicate;
+import java.util.HashSet;
 import com.google.common.io.Closer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +78,9 @@ public final class ScatteredCluster {
     IF_WORTHWHILE
   }
 
+  /** The parts, of rows or of tombstones, that the tasks do not see from now on. */
+  public final Set<Long> uncommitted = new HashSet<>();
+
   /** At first the seed decides. */
   public FastPaths fastPaths;
 
@@ -103,6 +108,20 @@ public final class ScatteredCluster {
       }
     }
     shares.forEach(share -> workers.add(worker(KeyRanges.of(share), tables)));
+  }
+
+  /** One worker writes its segments anew, as after a merge or a move, and gets other rims. */
+  public void rearrangeOne(List<RandomTable> tables) {
+    int number = random.nextInt(workers.size());
+    workers.set(number, worker(workers.get(number).held, tables));
+  }
+
+  private TableSegments committed(TableSegments all) {
+    Predicate<Split> counts = split -> !uncommitted.contains(split.segment().part());
+    return new TableSegments(
+        all.held(),
+        all.rows().stream().filter(counts).toList(),
+        all.tombstones().stream().filter(counts).toList());
   }
 
   /** Returns how many rows all tasks so far have handled in one way. */
@@ -285,12 +304,12 @@ public final class ScatteredCluster {
 
     @Override
     public TableSegments table(long id) {
-      return worker.tables.getOrDefault(id, TableSegments.NOTHING);
+      return committed(worker.tables.getOrDefault(id, TableSegments.NOTHING));
     }
 
     @Override
     public TableSegments tableWithRims(long id) {
-      return table(id).with(worker.rims.getOrDefault(id, TableSegments.NOTHING));
+      return table(id).with(committed(worker.rims.getOrDefault(id, TableSegments.NOTHING)));
     }
 
     @Override

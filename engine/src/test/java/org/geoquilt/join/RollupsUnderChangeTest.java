@@ -1,0 +1,225 @@
+package org.geoquilt.join;
+
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.plan.JoinKind;
+import java.util.stream.LongStream;
+import org.geoquilt.tiling.Layout;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.plan.Join;
+import java.util.stream.Stream;
+import org.geoquilt.plan.Aggregate;
+import java.util.List;
+import org.locationtech.jts.geom.Polygonal;
+import java.util.function.Supplier;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
+import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.plan.AggregateSignature;
+import java.util.Random;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.catalog.Snapshot;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.geoquilt.TestSize.briefOrFull;
+import static org.geoquilt.expression.Expressions.call;
+import static org.geoquilt.join.RandomTable.GEOMETRY;
+import static org.geoquilt.join.RandomTable.N;
+
+import org.geoquilt.optimizer.distribution.ScatteredCluster.FastPaths;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One form of query recurs with other filters, on workers with ragged borders and rims. Meanwhile
+ * loads and deletions come and go in any order, as snapshots and late commits have them, and
+ * segments are written anew. The reference is the same query with no fast path.
+ */
+class RollupsUnderChangeTest {
+  private static final long SEEDS = Long.getLong("seeds", briefOrFull(12, 200));
+  private static final int STEPS = 12;
+  private static final int WIDTH = RandomTable.TYPES.size();
+
+  @Test
+  void testRollupsChangeNoAnswer() {
+    long first = Long.getLong("firstSeed", 0);
+    long served =
+        LongStream.range(first, first + SEEDS).parallel().filter(s -> new Trial(s).run()).count();
+    assertThat(served).isGreaterThan(SEEDS / 2);
+  }
+
+  private static final class Trial {
+    private final long seed;
+    private final Random random;
+    private final AwkwardShapes shapes;
+    private final List<RandomTable> tables = new ArrayList<>();
+    private final List<Long> parts = new ArrayList<>();
+    private final Snapshot snapshot;
+    private final ScatteredCluster cluster;
+
+    /** It decides the form of the query, and starts again for each. */
+    private Random form;
+
+    Trial(long seed) {
+      this.seed = seed;
+      random = new Random(seed * 0x9E3779B97F4A7C15L + 3);
+      shapes = new AwkwardShapes(random);
+      addTable(seed % 3 == 0 ? this::area : shapes::point, seed % 3 == 0 ? 25 : 400);
+      addTable(this::area, 16);
+      addTable(this::area, 16);
+      addTable(this::area, 6);
+      snapshot =
+          new Snapshot(1, tables.stream().map(RandomTable::record).toList(), Layout.UNPLACED);
+      cluster = new ScatteredCluster(random, snapshot, tables);
+    }
+
+    private void addTable(Supplier<Geometry> kind, int rows) {
+      RandomTable table = new RandomTable(tables.size() + 1, random, kind, rows);
+      table.addPart(random, kind, 3);
+      table.addPart(random, kind, 3);
+      for (int deletion = 0; deletion < 3; deletion++) {
+        long[] ids =
+            LongStream.generate(() -> pick(random, table.rowIds()))
+                .limit(1 + rows / 20)
+                .distinct()
+                .toArray();
+        table.tombstones.add(table.tombstonesOf(100 * table.id + deletion, ids));
+      }
+      table.parts.stream().skip(1).forEach(part -> parts.add(part.id()));
+      table.tombstones.forEach(part -> parts.add(part.id()));
+      tables.add(table);
+    }
+
+    private Geometry area() {
+      return Stream.generate(shapes::shape)
+          .filter(Polygonal.class::isInstance)
+          .findFirst()
+          .orElseThrow();
+    }
+
+    /** Returns whether some rollup was read. */
+    boolean run() {
+      parts.stream().filter(_ -> random.nextBoolean()).forEach(cluster.uncommitted::add);
+      for (int step = 0; step < STEPS; step++) {
+        for (int change = random.nextInt(4); change > 0; change--) {
+          long part = pick(random, parts);
+          if (!cluster.uncommitted.remove(part)) {
+            cluster.uncommitted.add(part);
+          }
+        }
+        if (random.nextInt(8) == 0) {
+          cluster.rearrangeOne(tables);
+        }
+        Plan plan = Optimizer.plan(query(), snapshot);
+        assertThat(answer(plan, step % 3 == 2 ? FastPaths.AT_RANDOM : FastPaths.ALWAYS))
+            .as("seed %d, step %d", seed, step)
+            .isEqualTo(answer(plan, FastPaths.NEVER));
+      }
+      return cluster.rowsCounted("rollup") > 0;
+    }
+
+    private List<String> answer(Plan plan, FastPaths paths) {
+      cluster.fastPaths = paths;
+      return RandomJoinsTest.print(cluster.run(plan));
+    }
+
+    /** Returns a star or a chain, mostly of inner joins, some of whose tables have filters. */
+    private Plan query() {
+      form = new Random(seed * 0x9E3779B97F4A7C15L + 4);
+      Plan plan = filtered(tables.getFirst(), 3);
+      boolean isChain = form.nextBoolean();
+      for (int edge = 1, edges = form.nextInt(1, 4); edge <= edges; edge++) {
+        int width = plan.types().size();
+        int prober = isChain ? width - WIDTH : 0;
+        Expr condition =
+            call(
+                form.nextInt(6) == 0 ? "st_covers" : "st_intersects",
+                new Expr.Input(width + GEOMETRY, Type.GEOMETRY),
+                column(plan, prober + GEOMETRY));
+        if (form.nextInt(4) == 0) {
+          Expr later = call("<=", column(plan, prober + N), new Expr.Input(width + N, Type.INTEGER));
+          condition = Expr.and(List.of(condition, later));
+        }
+        JoinKind kind =
+            form.nextInt(4) > 0
+                ? JoinKind.INNER
+                : pick(form, List.of(JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI));
+        RandomTable side = tables.get(seed % 6 == 0 && edge == 1 ? 0 : edge);
+        plan = new Join(kind, plan, filtered(side, 2), condition);
+      }
+      return aggregate(plan);
+    }
+
+    /** A policy stays the same for a few queries, and any other filter differs each time. */
+    private Plan filtered(RandomTable table, int oneIn) {
+      Scan scan = table.scan();
+      if (form.nextInt(5) == 0) {
+        Expr policy = Scan.sealed(call("<>", column(scan, N), integer(random.nextInt(5) / 4)));
+        scan = new Scan(scan.table(), Scan.CONCEALED, scan.columns(), scan.types(), policy);
+      }
+      return form.nextInt(oneIn) == 0
+          ? new Filter(scan, call(">=", column(scan, N), integer(random.nextInt(5))))
+          : scan;
+    }
+
+    private Plan aggregate(Plan joined) {
+      int width = joined.types().size();
+      int last = width - WIDTH;
+      int middle = Math.min(WIDTH, last);
+      Plan rows =
+          PlanBuilder.append(
+              joined,
+              List.of(
+                  call("-", column(joined, N), column(joined, middle + N)),
+                  call("*", column(joined, N), new Expr.Constant(0.1, Type.DOUBLE)),
+                  Expressions.cast(column(joined, middle + N), Type.TEXT)));
+      List<Integer> keys =
+          pick(
+              form,
+              List.of(
+                  List.of(),
+                  List.of(N),
+                  List.of(last),
+                  List.of(last + N),
+                  List.of(width + 2, last + N),
+                  List.of(width + 1)));
+      List<AggregateCall> choices =
+          List.of(
+              aggregateCall(rows, "sum", false, N),
+              aggregateCall(rows, "sum", false, 0),
+              aggregateCall(rows, "avg", false, width),
+              aggregateCall(rows, "count", false, N),
+              aggregateCall(rows, "sum", false, last + N),
+              aggregateCall(rows, "count", true, last),
+              aggregateCall(rows, "min", false, width),
+              aggregateCall(rows, "sum", false, width + 1),
+              aggregateCall(rows, "count", true, N));
+      List<AggregateCall> calls = new ArrayList<>(List.of(aggregateCall(rows, "count", false)));
+      form.ints(form.nextInt(4), 0, choices.size()).forEach(each -> calls.add(choices.get(each)));
+      return new Aggregate(rows, keys, calls);
+    }
+  }
+
+  private static AggregateCall aggregateCall(
+      Plan input, String function, boolean distinct, Integer... columns) {
+    List<Type> types = Stream.of(columns).map(input.types()::get).toList();
+    Type result = AggregateSignature.resolve(function, types).result();
+    return new AggregateCall(function, List.of(columns), distinct, -1, List.of(), result);
+  }
+
+  private static Expr column(Plan plan, int column) {
+    return new Expr.Input(column, plan.types().get(column));
+  }
+
+  private static Expr integer(long value) {
+    return new Expr.Constant(value, Type.INTEGER);
+  }
+
+  private static <T> T pick(Random random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
