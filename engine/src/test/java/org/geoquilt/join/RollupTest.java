@@ -63,9 +63,10 @@ class RollupTest {
   @Test
   void testRollupBuiltDuringKeyLookupHasAllRows() {
     assertThat(count("=", 7)).isEqualTo(POINTS / CODES);
-    assertThat(worker.counts).containsKeys("skipped by key index", "rollup");
+    assertThat(worker.counts).containsKey("rollup");
 
     assertThat(count(">=", 0)).isEqualTo(POINTS);
+    assertThat(worker.counts).containsEntry("rollup", (long) POINTS + POINTS / CODES);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.geometry.SpatialForm;
 import java.util.function.Supplier;
 import org.geoquilt.join.JoinContext;
@@ -229,7 +230,11 @@ final class JoinedSegments {
       return chain.withEdge(position, JoinChain.withRowIds(outer, comparison, id));
     }
     JoinEdge nested = JoinChain.withRowIds(plan.pivotEdge(), comparison, id);
-    return chain.withEdge(
-        position, outer.withSide(JoinChain.sideOf(outer).withEdges(List.of(nested))));
+    // A subjoin that the gateway has run beforehand has all the pivot's rows.
+    JoinSide bridge =
+        JoinChain.sideOf(outer)
+            .withEdges(List.of(nested))
+            .withMaterialized(JoinSide.MaterializedSubjoin.NONE);
+    return chain.withEdge(position, outer.withSide(bridge));
   }
 }
