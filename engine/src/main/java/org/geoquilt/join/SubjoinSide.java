@@ -81,7 +81,9 @@ final class SubjoinSide implements SideIndex {
   private final int[][] places;
 
   private boolean anyUncached;
-  private boolean reduced;
+
+  /** The most candidates for which a reduction was considered. Fewer may not have paid for it. */
+  private int reducedFor;
 
   /**
    * Prepares a segment.
@@ -123,10 +125,10 @@ final class SubjoinSide implements SideIndex {
     return resolve(geometries.near(own));
   }
 
-  /** Removes many of the rows that have no output, without running the subjoin for them. */
-  void reduce(int candidates) {
-    if (!reduced && candidates > 0) {
-      reduced = true;
+  @Override
+  public void reduce(int candidates) {
+    if (candidates / 2 > reducedFor || (reducedFor == 0 && candidates > 0)) {
+      reducedFor = candidates;
       reduction.accept(candidates);
     }
   }

@@ -44,6 +44,9 @@ final class RuntimeFilter implements BlockFilter {
   /** One group in this many is cheaper to join than the side's boxes are to gather. */
   private static final int FEW_GROUPS = 4;
 
+  /** So many points seldom find all the live shapes of a side. */
+  private static final int FEW_POINTS = 1 << 15;
+
   private final SpatialJoinOperator join;
   private final KeyRanges ranges;
   private final TaskContext context;
@@ -69,6 +72,12 @@ final class RuntimeFilter implements BlockFilter {
       return;
     }
     List<IndexedSplit> indexes = join.pointIndexes(scan.geometry(new int[0]));
+    int points = groups.cardinality() * Segment.GROUP_ROWS;
+    if (hasSubjoin && indexes != null && context.takesFastPath(points <= FEW_POINTS)) {
+      // The row filter drops most of them, and the subjoin runs only for the shapes of the others.
+      indexes.forEach(split -> split.side().reduce(points));
+      return;
+    }
     PackedRTree runs = SegmentIndex.of(scan.segment).runs;
     BitSet unmatched = (BitSet) groups.clone();
     unmatched.andNot(scan.groupsAtHome(join.keysInDoubt(), Segment.GROUP_ROWS));

@@ -29,6 +29,13 @@ public interface SideIndex extends AutoCloseable {
             : geometries().search(ranges::intersects));
   }
 
+  /**
+   * May remove rows that have no output from the live ones, without working any output out.
+   *
+   * @param candidates about how many rows are likely to be found
+   */
+  default void reduce(int candidates) {}
+
   /** Returns a row that is known to have the same output as this one, or else the row itself. */
   default int representative(int row) {
     return row;

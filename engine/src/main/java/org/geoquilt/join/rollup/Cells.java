@@ -35,6 +35,9 @@ final class Cells {
   /** Runs are kept if they have so many times fewer cells. */
   private static final int LEAST_GAIN_OF_RUNS = 4;
 
+  /** So many cells stay in the first level of the processor's cache. */
+  private static final int CELLS_A_BATCH = 1024;
+
   /** For each slice, the scan's columns with its tuple; null if there are no dimensions. */
   final Batch tuples;
 
@@ -129,10 +132,15 @@ final class Cells {
     return new Batch(flat.size(), columns);
   }
 
-  /** Returns batches that add up to the cells of some slices, which ascend. */
-  Iterator<Batch> of(int[] wanted, boolean withShapes) {
-    IntArrayList taken = new IntArrayList();
+  /** Adds the cells of some slices, which ascend, to a table. */
+  void addTo(GroupTable table, int[] wanted, boolean withShapes) {
+    Batch all =
+        shapes == null || withShapes
+            ? rows
+            : rows.select(PlanBuilder.positions(1, rows.columns().size()));
     boolean hasRuns = starts.length > slices + 1;
+    int[] taken = new int[Math.min(rows.size(), CELLS_A_BATCH)];
+    int count = 0;
     for (int i = 0; i < wanted.length; i++) {
       int slice = wanted[i];
       int last = i + SLICES_A_RUN - 1;
@@ -143,25 +151,17 @@ final class Cells {
         slice = slices + slice / SLICES_A_RUN;
         i = last;
       }
-      int at = taken.size();
-      taken.size(at + starts[slice + 1] - starts[slice]);
-      int[] cells = taken.elements();
-      for (int cell = starts[slice]; cell < starts[slice + 1]; cell++) {
-        cells[at++] = cell;
+      for (int cell = starts[slice], end = starts[slice + 1]; cell < end; cell++) {
+        taken[count++] = cell;
+        if (count == taken.length) {
+          table.addStates(all.take(taken));
+          count = 0;
+        }
       }
     }
-    Batch all =
-        shapes == null || withShapes
-            ? rows
-            : rows.select(PlanBuilder.positions(1, rows.columns().size()));
-    return IntStream.range(0, Math.ceilDiv(taken.size(), Batch.TARGET_ROWS))
-        .map(part -> part * Batch.TARGET_ROWS)
-        .mapToObj(
-            from ->
-                all.take(
-                    Arrays.copyOfRange(
-                        taken.elements(), from, Math.min(taken.size(), from + Batch.TARGET_ROWS))))
-        .iterator();
+    if (count > 0) {
+      table.addStates(all.take(Arrays.copyOf(taken, count)));
+    }
   }
 
   long heapBytes() {

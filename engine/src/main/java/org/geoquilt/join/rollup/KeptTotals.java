@@ -100,7 +100,7 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
       isCorrected |= chunk.size() > 1;
       for (Selection each : chunk) {
         task.context.checkpoint();
-        each.cells.of(slicesOf(each), hasShapes).forEachRemaining(table::addStates);
+        each.cells.addTo(table, slicesOf(each), hasShapes);
       }
     } while (chunks.hasNext() && table.size() < MOST_GROUPS && memory.tryResize(table.peakBytes()));
     Batch states = table.states(0, table.size());
