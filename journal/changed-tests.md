@@ -534,3 +534,5 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `HiddenOrderTest` | `toFiles` takes one connection, and reports two tasks. The test of `shards-follow-hidden-places` is no longer expected to fail. | They are as strict. |
 | `SimulatedWork` and `HotRegionsTest` | The simulated workers report a mean utilisation of 0.55, since a plan now levels less where there is time to spare. A group at 0.5 now counts as idle, so one at 0.9 earns its second move after 40 to 50 s, and not 20 to 30. | Their other limits are the same. A new test covers the idler cluster. |
 | `MergeOrderWriterTest` | It reads a stretch of the order through a merged field, since the order no longer gives out its entries in bulk. | It is as strict, with the same limits on bytes, and has one more case. |
+| `RollupTest` | A rollup's first query no longer scans, so it skips nothing by a key index. A join that is cheap from block totals needs 25 askings to pay for a rollup, not 5. A scan no longer switches to a rollup midway: tasks that overlap pay in advance. | It still demands every row from a rollup after a key lookup, and after each number of deletions. Of nine overlapping scans, at most three may read the rows. |
+| `ChangingTablesTest` | Its tombstones of giants had wrong home keys, since it read them from segments that are not their homes. One then deleted a shape in only one of its two segments, which no store can. | It is stricter: those deletions now take effect. |

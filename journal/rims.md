@@ -1,5 +1,7 @@
 # Rims: a worker answers its own remote probes
 
+The [last section](#rims-that-follow-every-change) has the present design.
+
 **Problem.** [Mirrors](replica-groups.md) have no halos, so a join of shapes asks about three neighbours at each of its levels. On 15 workers `exposed_parcels` made 38 tasks.
 Each is a call, a place in another worker's queue and a round trip. The shapes beyond a border that matter are a few percent of a region's own.
 
@@ -116,3 +118,36 @@ The coarse covering of ordinary shapes, which had been the first suspect, was le
 - `near_fires` makes 1.6 tasks a worker. A burn on a border asks about points, which have no rims.
 - `burned_reserves` asks the homes of the nine widest giants, and some of those ask on.
 - A giant is still *stored* on all workers of its loose cells. Tighter cells would mend that for new loads.
+
+## Rims that follow every change
+
+**Problem.** On 96 machines Peak collapsed. After each late load of burns, and for good under the feed, a task of a chain sent 7 remote probes on average, and 25 to 34 on the busiest group.
+Exporting rims took 6 to 9% of a worker. The state fed itself: a rim was mended only after queries had missed it, the mending competed with their probes, and queued queries had snapshots older than the mended rim.
+
+Reading found four causes. A change took its footprint from a rim until two misses and a refresh later. A deletion, an unknown change, or one new key had a neighbour's whole rim copied again.
+Only four versions were kept. And even a warm rim was used through a simulated remote probe, so that no shape on the border could use a semi-join reduction or share a subjoin.
+
+| option | |
+|---|---|
+| Border strips as replicas that receive every load and never vote | Not built. The commit, the epoch's fan-out, moves and repair would all have to know them, and a strip's width depends on the other table. A replica that lags still needs the way below |
+| A second store on each worker, filled by repair's calls | Not built. It brings merges for free, but also syncs, manifests and the controller's checkpoints |
+| Extending rims eagerly in the background | The first draft. Queries between a commit and the next refresh still all ask their neighbours |
+| **The first task that needs a change fetches it, and all others wait for that fetch** | Built |
+
+**The design.**
+
+- The rows and tombstones that a neighbour exports carry their versions, so one copy answers every snapshot from its horizon on. Later rows are hidden, as in the worker's own merged segments.
+- A task whose snapshot has a change that touches the rim starts one fetch of (checked, version] from each touched neighbour, and waits without a core. Deletions come the same way. It is repair's call, with repair's rule that a peer cuts the bottom of a layer only where it has dropped nothing.
+- Another mirror is asked if one lacks the change or falls silent. If none answers, the rim loses those keys. After a second a task stops waiting, and probes. So a rim still only saves calls.
+- All neighbours' copies are merged into three layers: a base, the changes since, and keys that came later. Two dozen neighbours used to mean about fifty segments for each task to open. New keys no longer copy the old ones again.
+- A join of shapes reads one view, of the worker's segments and its rim (`JoinEdge.readsRims`). A shape on the border is then a shape like any other. An ordinary probe needs no rim of its own table, so parcels have none.
+
+The earlier entry had rejected that one view because a load replaced every rim. A base now outlasts loads, and so do its join indexes.
+
+**What it showed.** Twelve workers held scale 0.005, with 60 thin loads a second and a late load every 4 s. In 24 samples, `exposed_parcels` and `reburns` made no task beyond one for each worker.
+`burned_reserves` still made 4 to 8 more, from the homes of the rivers. Sampled answers and all writes were right. The old build was not run on that cluster; `RimsTest` asserts the count after changes and in an old snapshot.
+
+**A wrong guess.** The one view alone made `reburns` dearer on nine workers (44 ms against 27). A segment that has given keys away covers some of the rim's, so each of its pairs had its reference point computed.
+`PairOwners` now decides nearly all pairs from two bitmaps of each segment.
+
+**What is left.** A wide giant's home asks along its length in waves, and `near_fires` asks about points. A narrow query with a chain waits for the changes of the whole rim, not only for those near it.

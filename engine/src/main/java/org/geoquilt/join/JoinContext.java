@@ -1,11 +1,11 @@
 package org.geoquilt.join;
 
-import java.util.function.UnaryOperator;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;

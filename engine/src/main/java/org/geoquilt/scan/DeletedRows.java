@@ -1,11 +1,11 @@
 package org.geoquilt.scan;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.hash.HashCode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import com.google.common.collect.MapMaker;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;

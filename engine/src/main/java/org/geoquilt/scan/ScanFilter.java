@@ -1,6 +1,5 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.storage.Segment;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
 
 /** A scan's filter, as what the {@link SegmentFilter}s of one task share. For one thread. */
 record ScanFilter(Scan scan, List<Term> terms, List<KeyCondition> keys, StoredRows storedRows) {

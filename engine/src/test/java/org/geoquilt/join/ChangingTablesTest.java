@@ -19,7 +19,6 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.geometry.Presence;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -33,7 +32,6 @@ import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.write.TestSegments;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
-import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 
 /**

@@ -1,38 +1,38 @@
 package org.geoquilt.join;
 
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.geometry.AwkwardShapes;
-import org.geoquilt.plan.JoinKind;
-import java.util.stream.LongStream;
-import org.geoquilt.tiling.Layout;
-import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.plan.Join;
-import java.util.stream.Stream;
-import org.geoquilt.plan.Aggregate;
-import java.util.List;
-import org.locationtech.jts.geom.Polygonal;
-import java.util.function.Supplier;
-import org.geoquilt.optimizer.distribution.ScatteredCluster;
-import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.plan.AggregateSignature;
-import java.util.Random;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Filter;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.expression.Expressions;
-import org.geoquilt.plan.AggregateCall;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.catalog.Snapshot;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
 import static org.geoquilt.join.RandomTable.N;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.optimizer.distribution.ScatteredCluster.FastPaths;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.AggregateSignature;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Join;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Polygonal;
 
 /**
  * One form of query recurs with other filters, on workers with ragged borders and rims. Meanwhile
@@ -141,7 +141,8 @@ class RollupsUnderChangeTest {
                 new Expr.Input(width + GEOMETRY, Type.GEOMETRY),
                 column(plan, prober + GEOMETRY));
         if (form.nextInt(4) == 0) {
-          Expr later = call("<=", column(plan, prober + N), new Expr.Input(width + N, Type.INTEGER));
+          Expr later =
+              call("<=", column(plan, prober + N), new Expr.Input(width + N, Type.INTEGER));
           condition = Expr.and(List.of(condition, later));
         }
         JoinKind kind =

@@ -1,6 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.SpatialJoinOperator;

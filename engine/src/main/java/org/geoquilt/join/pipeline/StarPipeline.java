@@ -1,7 +1,5 @@
 package org.geoquilt.join.pipeline;
 
-import org.geoquilt.operator.factory.OperatorFactory;
-import org.geoquilt.join.rollup.RollupReader;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
@@ -14,10 +12,12 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
+import org.geoquilt.join.rollup.RollupReader;
 import org.geoquilt.join.star.SlottedPoints;
 import org.geoquilt.join.star.StarAggregation;
 import org.geoquilt.join.star.StarReader;
 import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.factory.OperatorFactory;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.StarJoin;

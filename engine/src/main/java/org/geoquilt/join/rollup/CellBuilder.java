@@ -1,30 +1,30 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.aggregate.WeightedRows;
-import org.geoquilt.operator.memory.MemoryReservation;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
-import org.geoquilt.scan.RowRanges;
-import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.Vector;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.operator.aggregate.PartialAggregation;
-import org.geoquilt.scan.LiveRows;
-import org.geoquilt.data.vector.LongVector;
-import java.util.List;
-import org.geoquilt.storage.Segment;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import org.geoquilt.data.vector.BatchSource;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.type.Type;
+import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PartialAggregate;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import org.geoquilt.data.vector.Batch;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.scan.LiveRows;
+import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.geoquilt.data.vector.Vector;
+import org.geoquilt.storage.Segment;
 
 /** Aggregates some scanned rows into {@link Cells}, with the ordinary operators. For one task. */
 final class CellBuilder {
@@ -52,7 +52,8 @@ final class CellBuilder {
   private final JoinContext local;
   private final List<Type> types;
 
-  CellBuilder(RollupPlan plan, JoinedSegments joined, RollupReader.Joiner joiner, JoinContext task) {
+  CellBuilder(
+      RollupPlan plan, JoinedSegments joined, RollupReader.Joiner joiner, JoinContext task) {
     this.plan = plan;
     this.joined = joined;
     this.joiner = joiner;

@@ -1,27 +1,25 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.vector.HeapSize;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.geoquilt.operator.key.RowsByCode;
-import java.util.Iterator;
-import org.geoquilt.data.vector.LongVector;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.geoquilt.operator.key.RowCoder;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.vector.DictionaryVector;
-import org.geoquilt.data.type.Type;
-import java.util.Arrays;
-import org.geoquilt.operator.aggregate.GroupingSpec;
-import org.geoquilt.operator.aggregate.GroupTable;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import org.geoquilt.operator.key.ColumnCoder;
-import org.geoquilt.data.vector.ObjectVector;
-import org.geoquilt.data.vector.Batch;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.HeapSize;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.aggregate.GroupTable;
+import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.operator.key.ColumnCoder;
+import org.geoquilt.operator.key.RowCoder;
+import org.geoquilt.operator.key.RowsByCode;
+import org.geoquilt.plan.PlanBuilder;
 
 /**
  * Aggregated rows, in <em>slices</em> that a task takes or leaves whole. If the plan has

@@ -1,22 +1,22 @@
 package org.geoquilt.join.rollup;
 
-import java.util.function.Function;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.JoinSide;
-import org.geoquilt.plan.ProjectionChain;
-import org.geoquilt.plan.Filter;
-import java.util.List;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.JoinEdge;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Determinism;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.plan.Plan;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import org.geoquilt.plan.Project;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinSide.IndexedSide;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Project;
+import org.geoquilt.plan.ProjectionChain;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
 
 /**
  * A plan that is a projection of a filter of spatial joins of a scan, with the rewrites that

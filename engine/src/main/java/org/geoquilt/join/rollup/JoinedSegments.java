@@ -1,23 +1,23 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.plan.JoinSide;
-import org.geoquilt.geometry.SpatialForm;
-import java.util.function.Supplier;
-import org.geoquilt.join.JoinContext;
-import org.geoquilt.plan.Scan;
-import java.util.function.UnaryOperator;
-import java.util.BitSet;
-import org.geoquilt.scan.DeletedRows;
-import java.util.List;
-import org.geoquilt.storage.Segment;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.join.JoinContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
-import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.scan.DeletedRows;
 import org.geoquilt.scan.SegmentScan;
-import java.util.ArrayList;
-import com.google.common.collect.Lists;
 import org.geoquilt.scan.StoredTable;
+import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments.Split;
 
 /**
@@ -45,7 +45,8 @@ final class JoinedSegments {
   private record Side(StoredTable table, long greatestId, List<Split> splits, boolean hasLater) {}
 
   /** What a key says of one of those splits. */
-  private record SplitKey(int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead) {}
+  private record SplitKey(
+      int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead) {}
 
   /** A segment's shapes, by whether they reach beyond some keys. The sets are shared. */
   private record Masks(BitSet inner, BitSet outer) {}
@@ -97,7 +98,8 @@ final class JoinedSegments {
     } else if (edge.kind() != JoinKind.INNER || large.isEmpty()) {
       return new Side(table, Long.MAX_VALUE, all, false);
     }
-    long id = large.stream().mapToLong(split -> split.segment().greatestRowId()).max().orElseThrow();
+    long id =
+        large.stream().mapToLong(split -> split.segment().greatestRowId()).max().orElseThrow();
     return new Side(
         table,
         id,
@@ -144,7 +146,9 @@ final class JoinedSegments {
         () -> {
           BitSet inner = BitSet.valueOf(table.derived(segment).shapesWithin(region));
           BitSet outer = new BitSet();
-          for (int row = inner.nextClearBit(0); row < segment.rows(); row = inner.nextClearBit(row + 1)) {
+          for (int row = inner.nextClearBit(0);
+              row < segment.rows();
+              row = inner.nextClearBit(row + 1)) {
             (segment.form(row) == SpatialForm.PLACELESS ? inner : outer).set(row);
           }
           return new Masks(inner, outer);

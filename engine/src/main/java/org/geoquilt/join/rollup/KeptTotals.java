@@ -1,37 +1,37 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.aggregate.WeightedRows;
-import org.geoquilt.data.vector.RowNumbers;
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import org.geoquilt.operator.memory.MemoryReservation;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.JoinContext;
-import org.geoquilt.operator.key.RowsByCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import org.geoquilt.scan.LiveRows;
-import java.util.BitSet;
-import org.geoquilt.data.vector.LongVector;
-import com.google.common.collect.AbstractIterator;
-import org.geoquilt.expression.eval.Evaluator;
 import java.util.List;
-import org.geoquilt.storage.Segment;
-import org.geoquilt.operator.hashjoin.CandidatePairs;
-import java.util.stream.IntStream;
-import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.join.LookupSourceFactory;
-import java.util.Collections;
-import org.geoquilt.join.probe.SideIndex;
 import java.util.Map;
-import org.geoquilt.plan.PlanBuilder;
-import java.util.Arrays;
-import org.geoquilt.operator.aggregate.GroupingSpec;
-import org.geoquilt.operator.aggregate.GroupTable;
+import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
-import java.util.ArrayList;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.LookupSourceFactory;
+import org.geoquilt.join.probe.FilteredSegmentIndex;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.SideIndex;
+import org.geoquilt.operator.aggregate.GroupTable;
+import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.operator.key.RowsByCode;
+import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.scan.LiveRows;
+import org.geoquilt.storage.Segment;
 
 /**
  * Makes a grouping's rows from cells. It merges the slices that the query's filters want, joins
@@ -68,7 +68,8 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
   private SideIndex[] indexes;
 
   /** Each chunk comes with its correction, if it has one. */
-  KeptTotals(RollupPlan plan, JoinedSegments joined, List<List<Selection>> chunks, JoinContext task) {
+  KeptTotals(
+      RollupPlan plan, JoinedSegments joined, List<List<Selection>> chunks, JoinContext task) {
     this.plan = plan;
     this.joined = joined;
     this.task = task;
@@ -164,7 +165,8 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
     int size = 0;
     long pairs = 0;
     for (int row = 0; row < counts.length; row++) {
-      if (counts[row] > 0 && (shapes == null || liveRowsAt(shapes[row]).contains((int) shapes[row]))) {
+      if (counts[row] > 0
+          && (shapes == null || liveRowsAt(shapes[row]).contains((int) shapes[row]))) {
         kept[size++] = row;
         pairs += counts[row];
       }

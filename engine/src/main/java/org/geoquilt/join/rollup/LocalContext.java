@@ -1,16 +1,17 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.plan.Plan;
+import java.util.List;
 import java.util.function.Supplier;
-import org.geoquilt.storage.TableSegments;
-import org.geoquilt.operator.memory.ShuffleFiles;
+import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.MemoryBudget;
-import java.util.List;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.error.SqlState;
+import org.geoquilt.operator.memory.ShuffleFiles;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.storage.TableSegments;
+
 /**
  * A task as the build of a rollup sees it. It asks no other worker, so what it builds depends only
  * on the segments here. It counts nothing, since it may read rows that the query's user must not

@@ -1,10 +1,11 @@
 package org.geoquilt.join.rollup;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.storage.Segment;
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.Arrays;
+
 /**
  * The {@link Cells} of one chunk of a segment, as they were with some of its rows deleted. A task
  * whose snapshot has lost other rows adds a <em>correction</em>, which the next ones share.

@@ -1,34 +1,34 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.plan.JoinStrategy;
 import com.google.common.collect.Iterators;
-import org.geoquilt.data.order.Spelling;
-import org.geoquilt.operator.aggregate.Accumulators;
-import org.geoquilt.plan.Scan;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import org.geoquilt.plan.JoinSide;
-import java.util.BitSet;
 import java.util.List;
-import com.google.common.hash.Hashing;
-import org.geoquilt.expression.ir.Expr;
-import com.google.common.hash.HashCode;
-import java.util.Collections;
-import org.geoquilt.plan.JoinEdge;
 import java.util.Map;
-import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.plan.PartialAggregate;
-import org.geoquilt.operator.aggregate.GroupingSpec;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.StarJoin;
-import java.util.ArrayList;
 import java.util.function.IntUnaryOperator;
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.data.codec.RecordCodec;
+import org.geoquilt.data.order.Spelling;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.operator.aggregate.Accumulators;
+import org.geoquilt.operator.aggregate.GroupingSpec;
+import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinSide.IndexedSide;
+import org.geoquilt.plan.JoinStrategy;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.StarJoin;
 
 /**
  * One way to divide an aggregation of a {@link JoinChain} into <em>cells</em>, which can be kept,
@@ -242,7 +242,8 @@ final class RollupPlan {
       if (sum.function().equals("sum") && sumsIntegers(innerCalls.get(call - 1))) {
         countOfSum.put(call, cellCalls.size());
         cellCalls.add(
-            new AggregateCall("count", sum.arguments(), false, sum.filter(), List.of(), Type.BIGINT));
+            new AggregateCall(
+                "count", sum.arguments(), false, sum.filter(), List.of(), Type.BIGINT));
       }
     }
     return true;

@@ -1,42 +1,42 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.aggregate.WeightedRows;
-import java.util.Comparator;
-import org.geoquilt.plan.JoinStrategy;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
-import org.geoquilt.scan.RowRanges;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.scan.BlockRows;
-import java.util.function.Supplier;
-import org.geoquilt.join.JoinContext;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.geoquilt.scan.Amortized;
-import java.util.Iterator;
-import org.geoquilt.plan.JoinSide;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.BitSet;
-import org.geoquilt.expression.ExpressionCompiler;
-import org.geoquilt.expression.eval.Evaluator;
-import java.util.List;
-import org.geoquilt.storage.Segment;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.geoquilt.scan.StoredColumn;
-import org.geoquilt.geometry.KeyRanges;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.ExpressionCompiler;
+import org.geoquilt.expression.eval.Evaluator;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.star.PackedTuples;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.operator.TaskContext;
-import it.unimi.dsi.fastutil.ints.IntList;
+import org.geoquilt.scan.Amortized;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
-import java.util.ArrayList;
-import com.google.common.collect.Sets;
-import com.google.common.base.Suppliers;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.join.star.PackedTuples;
+import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.storage.Segment;
 
 /**
  * Reads what it can of an aggregation's input from {@link Rollup}s, builds those once the same
@@ -172,7 +172,11 @@ public final class RollupReader implements AutoCloseable {
    * only if it does differ between queries.
    */
   private static RollupReader choose(
-      PartialAggregate grouping, JoinChain chain, Segment largest, JoinContext task, Joiner joiner) {
+      PartialAggregate grouping,
+      JoinChain chain,
+      Segment largest,
+      JoinContext task,
+      Joiner joiner) {
     List<Integer> filtered =
         RollupPlan.unguardedFilter(chain.scan()).inputs().stream().boxed().toList();
     boolean mayLift =
@@ -188,7 +192,10 @@ public final class RollupReader implements AutoCloseable {
     for (var plans = RollupPlan.candidates(grouping, chain, geometry, mayLift); plans.hasNext(); ) {
       RollupPlan plan = plans.next();
       History history =
-          context.memory().cache().value(largest, new HistoryKey(plan.digest), History::new, _ -> 0);
+          context
+              .memory()
+              .cache()
+              .value(largest, new HistoryKey(plan.digest), History::new, _ -> 0);
       history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
       if (context.takesFastPath(history.asked > 1)
           && (best == null || (history.tooLarge <= history.built && isBetter(history, ofBest)))) {
@@ -269,7 +276,8 @@ public final class RollupReader implements AutoCloseable {
     rowsBuilt += rows.rows();
     Rollup built =
         unlessItFails(
-            () -> new Rollup(new Cells(plan, builder.get().aggregate(segment, rows, false)), deleted),
+            () ->
+                new Rollup(new Cells(plan, builder.get().aggregate(segment, rows, false)), deleted),
             Rollup.TOO_LARGE);
     if (built == null || built.equals(Rollup.TOO_LARGE)) {
       history.tooLarge++;
@@ -297,7 +305,10 @@ public final class RollupReader implements AutoCloseable {
         .map(
             cells ->
                 new KeptTotals.Selection(
-                    cells, liftedFilter == null || cells.slices == 0 ? null : liftedFilter.select(cells.tuples)))
+                    cells,
+                    liftedFilter == null || cells.slices == 0
+                        ? null
+                        : liftedFilter.select(cells.tuples)))
         .toList();
   }
 

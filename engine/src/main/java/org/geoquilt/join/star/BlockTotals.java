@@ -76,10 +76,7 @@ final class BlockTotals {
       edge.splits().forEach(split -> required.add(isSole ? split.shapes().live : null));
     }
     List<IndexedSplit> all = edges.stream().flatMap(edge -> edge.splits().stream()).toList();
-    only =
-        all.size() == 1 && hasOwnPairs(all.getFirst().shapes().scan)
-            ? all.getFirst()
-            : null;
+    only = all.size() == 1 && hasOwnPairs(all.getFirst().shapes().scan) ? all.getFirst() : null;
     positions.defaultReturnValue(-1);
   }
 

@@ -4,8 +4,6 @@ import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.TaskContext;
@@ -13,7 +11,6 @@ import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.StarJoin;
 import org.geoquilt.scan.BlockCursor;
-import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 
 /** Reads the points of a star in slots, one segment after another. */

@@ -1,7 +1,5 @@
 package org.geoquilt.optimizer.distribution;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
 import com.google.common.io.Closer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,12 +8,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
