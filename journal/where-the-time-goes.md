@@ -71,3 +71,7 @@ The client's waits were longer still, since all its 400 connections hung on wide
 So more load still gave fewer answers. The bulk load took 464 s, of which 190 were spent waiting for one gateway whose host took half of its cores.
 
 **Wrong guesses.** We had expected one hot region, and had built moves for it. Every earlier run had lasted a minute at most, so nobody had seen what ten minutes of writes do to a worker. A trial on one worker must now age it first.
+
+## The second run on 96 workers
+
+**Question.** Rims now follow every change, rollups are kept by large segments, overload waits at the gateway, and an epoch makes fewer round trips. Does that end the collapse on the same data, and what is the bottleneck then?
