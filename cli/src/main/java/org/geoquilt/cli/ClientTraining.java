@@ -22,8 +22,8 @@ import org.geoquilt.node.command.CommandRunner;
 import org.postgresql.Driver;
 
 /**
- * The training run for the ahead-of-time cache of {@code load}, which the launcher
- * makes. It needs no cluster, and sees nothing of a user's. See journal/loads-by-column.md.
+ * The training run for the ahead-of-time cache of {@code load}, which the launcher makes. It needs
+ * no cluster, and sees nothing of a user's. See journal/loads-by-column.md.
  */
 public final class ClientTraining {
   /** These are the classes of the driver that any session may need. */
