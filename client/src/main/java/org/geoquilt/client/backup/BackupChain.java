@@ -82,7 +82,7 @@ final class BackupChain {
       }
     }
     throw new IOException(
-        later + " depends on an earlier backup, but " + failure.getMessage(), failure);
+        later + " depends on an earlier backup, but " + failure.getMessage());
   }
 
   private static String resolve(String from, String relative) {

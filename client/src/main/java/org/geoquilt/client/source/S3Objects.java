@@ -64,7 +64,7 @@ public final class S3Objects {
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(address.toString());
     } catch (SdkException e) {
-      throw new IOException(address + ": " + e.getMessage() + settings.get().hint(), e);
+      throw new IOException(address + ": " + e.getMessage() + settings.get().hint());
     }
   }
 
