@@ -81,8 +81,7 @@ final class BackupChain {
         failure = failure == null ? e : failure;
       }
     }
-    throw new IOException(
-        later + " depends on an earlier backup, but " + failure.getMessage());
+    throw new IOException(later + " depends on an earlier backup, but " + failure.getMessage());
   }
 
   private static String resolve(String from, String relative) {
