@@ -48,6 +48,7 @@ Yet half of a query's tasks were back in 25 ms and the last took far longer, as 
 Each kind of plan now keeps a moving average of its slowest task's time beyond CPU time. No region is cut that costs less than half of that. On a quiet cluster that time is about a millisecond, and nothing changes.
 
 A rollup is kept for one range of rows, and a late load's segment spans its whole region, so each distinct cut needed rollups of its own. The cuts of a kind that has been measured now lie at sixths of a region, and a share is cut for 2, 3, 4, 6, 8 or 12 cores, and so on.
+A kind's cost is now a geometric mean. By the old one, a single task of 500 ms that built a rollup made a kind of 3 ms look like 127, which is worth a cut. That loop is from reading, and was not seen.
 
 ## The queue belongs at the gateway
 

@@ -23,6 +23,7 @@ public final class PlanCosts {
    */
   private static final Duration MEMORY = Duration.ofSeconds(10);
 
+  private static final double LEAST_MILLIS = 0.01;
   private static final int MOST_KINDS = 256;
   private static final double WEIGHT_OF_LATEST = 0.25;
 
@@ -51,9 +52,15 @@ public final class PlanCosts {
       return delayMillis;
     }
 
+    /**
+     * The mean is geometric. One task that builds a rollup would otherwise make its kind look dear,
+     * and be cut into new ranges, each of which needs a rollup of its own.
+     */
     void add(String worker, double millisPerShare) {
       byWorker.merge(
-          worker, millisPerShare, (mean, latest) -> mean + WEIGHT_OF_LATEST * (latest - mean));
+          worker,
+          Math.max(millisPerShare, LEAST_MILLIS),
+          (mean, latest) -> mean * Math.pow(latest / mean, WEIGHT_OF_LATEST));
     }
 
     /** Returns NaN for a worker that has had no such task. */
