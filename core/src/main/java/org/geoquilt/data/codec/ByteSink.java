@@ -22,8 +22,10 @@ final class ByteSink {
   private static final int MAX_BYTES = 1 << 30;
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 
-  /** A value of so many bytes or characters is not copied into the buffer. */
-  private static final int HUGE_VALUE = 1 << 22;
+  /** A text of so many characters, or so many bytes, are not copied into the buffer. */
+ private static final int HUGE_VALUE = 1 << 22;
+
+ private static final int LONG_BYTES = 1 << 16;
 
   private static final int PIECE_CHARACTERS = 1 << 16;
 
@@ -80,7 +82,7 @@ final class ByteSink {
 
   void writeBytes(byte[] bytes) {
     writeUnsigned(bytes.length);
-    if (bytes.length < HUGE_VALUE) {
+    if (bytes.length < LONG_BYTES) {
       reserve(bytes.length).put(bytes);
     } else {
       hugeBytes += bytes.length;

@@ -131,7 +131,7 @@ final class NumberText {
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
-    if (Math.abs(value) >= 1e-3 && Math.abs(value) < 1e6) {
+    if (Math.abs(value) >= 1e-3 && Math.abs(value) < (type == Type.REAL ? 1e6 : 1e7)) {
       // Here Java's digits need no correction, and it prints them without an exponent.
       String plain = type == Type.REAL ? Float.toString((float) value) : Double.toString(value);
       if (!plain.contains("E") && (plain.endsWith(".0") || !plain.endsWith("0"))) {

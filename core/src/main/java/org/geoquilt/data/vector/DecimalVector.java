@@ -39,6 +39,12 @@ public final class DecimalVector extends LazyVector {
     };
   }
 
+  /** The values in this form, even if each must be converted; null if they do not fit it. */
+  public static DecimalVector converted(Vector values) {
+    DecimalVector decimals = of(values);
+    return decimals != null ? decimals : convert(((ObjectVector) values.flat()).values());
+  }
+
   private static DecimalVector convert(Object[] values) {
     long[] digits = new long[values.length];
     boolean[] nulls = null;

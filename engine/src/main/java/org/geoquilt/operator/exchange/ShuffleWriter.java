@@ -161,7 +161,7 @@ record ShuffleWriter(
     for (int column : others.stream().toArray()) {
       Vector values = columns.get(column);
       if (types.get(column) == Type.NUMERIC) {
-        columns.set(column, Objects.requireNonNullElse(DecimalVector.of(values), values));
+        columns.set(column, Objects.requireNonNullElse(DecimalVector.converted(values), values));
       } else if (PackedObjects.suits(types.get(column))) {
         PointColumn points = PointColumn.of(values);
         columns.set(

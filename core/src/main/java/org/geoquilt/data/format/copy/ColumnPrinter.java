@@ -1,5 +1,7 @@
 package org.geoquilt.data.format.copy;
 
+import org.geoquilt.data.type.Times;
+import org.geoquilt.data.type.SessionZone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -26,14 +28,15 @@ public final class ColumnPrinter {
   private static final long LAST_PLAIN_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
 
   /** All that the text of a {@linkplain #isPlain plain} column can have. */
-  static final String PLAIN_CHARACTERS = "0123456789ABCDEF-. ";
+  static final String PLAIN_CHARACTERS = "0123456789ABCDEF-+.: ";
 
   /** How the values are held, where that gives a quicker way to print them. */
   private enum Form {
     INTEGERS,
     DATES,
-    DECIMALS,
-    POINTS,
+ TIMESTAMPS,
+ DECIMALS,
+ POINTS,
     PACKED,
     PACKED_AS_HEX,
     OBJECTS
@@ -76,24 +79,28 @@ public final class ColumnPrinter {
     } else if (column instanceof PackedObjects bytes && PackedObjects.suits(type)) {
       packed = bytes.values();
       return bytes.areShapes() && !binary ? Form.PACKED_AS_HEX : Form.PACKED;
-    } else if (decimals != null || (!binary && (type.isInteger() || type == Type.DATE))) {
+    } else if (decimals != null || (!binary && (type.isInteger() || type == Type.DATE || isClockTime()))) {
       LongVector longs = decimals != null ? decimals.unscaled() : (LongVector) column.flat();
       numbers = longs.values();
       nulls = longs.nulls();
       scale = decimals != null ? decimals.scale() : 0;
-      return type == Type.DATE ? Form.DATES : scale > 0 ? Form.DECIMALS : Form.INTEGERS;
+      return isClockTime() ? Form.TIMESTAMPS : type == Type.DATE ? Form.DATES : scale > 0 ? Form.DECIMALS : Form.INTEGERS;
     }
     return Form.OBJECTS;
   }
 
+  private boolean isClockTime() {
+    return type == Type.TIMESTAMP || (type == Type.TIMESTAMPTZ && SessionZone.isUtc());
+  }
+
   /** Whether its text has only {@link #PLAIN_CHARACTERS}. */
   boolean isPlain() {
-    return type.isInteger() || type == Type.NUMERIC || type == Type.DATE || type.isSpatial();
+    return (form != Form.OBJECTS && form != Form.PACKED) || type.isSpatial();
   }
 
   public boolean isNull(int row) {
     return switch (form) {
-      case INTEGERS, DATES, DECIMALS -> nulls != null && nulls[row];
+      case INTEGERS, DATES, TIMESTAMPS, DECIMALS -> nulls != null && nulls[row];
       case POINTS -> false;
       case PACKED, PACKED_AS_HEX -> packed.ids()[row] < 0;
       case OBJECTS -> values.isNull(row);
@@ -105,8 +112,9 @@ public final class ColumnPrinter {
     switch (form) {
       case INTEGERS, DECIMALS -> printNumber(numbers[row], output);
       case DATES -> printDate(numbers[row], output);
-      case POINTS -> {
-        output.put(pointHeader);
+      case TIMESTAMPS -> printTimestamp(numbers[row], output);
+ case POINTS -> {
+ output.put(pointHeader);
         output.putOrdinate(points.x()[row], !binary);
         output.putOrdinate(points.y()[row], !binary);
       }
@@ -154,6 +162,35 @@ public final class ColumnPrinter {
     output.putDigits(date.getMonthValue(), 2);
     output.putByte('-');
     output.putDigits(date.getDayOfMonth(), 2);
+  }
+
+  private void printTimestamp(long micros, OutputBuffer output) {
+    long day = Math.floorDiv(micros, Times.MICROS_PER_DAY);
+    if (day < FIRST_PLAIN_DAY || day > LAST_PLAIN_DAY) {
+      printObject(micros, output);
+      return;
+    }
+    printDate(day, output);
+    long time = micros - day * Times.MICROS_PER_DAY;
+    output.putByte(' ');
+    output.putDigits(time / Times.MICROS_PER_HOUR, 2);
+    output.putByte(':');
+    output.putDigits(time / Times.MICROS_PER_MINUTE % 60, 2);
+    output.putByte(':');
+    output.putDigits(time / Times.MICROS_PER_SECOND % 60, 2);
+    long fraction = time % Times.MICROS_PER_SECOND;
+    if (fraction != 0) {
+      int digits = 6;
+      for (; fraction % 10 == 0; digits--) {
+        fraction /= 10;
+      }
+      output.putByte('.');
+      output.putDigits(fraction, digits);
+    }
+    if (type == Type.TIMESTAMPTZ) {
+      output.putByte('+');
+      output.putDigits(0, 2);
+    }
   }
 
   private void printPacked(int entry, OutputBuffer output) {

@@ -93,8 +93,10 @@ public final class OutputBuffer {
     byte[] target = bytes;
     int end = size;
     int at = from;
-    for (; at + Integer.BYTES <= to; at += Integer.BYTES, end += Long.BYTES) {
-      LONG.set(target, end, hex((int) INT.get(values, at)));
+    // The woven poll keeps the compiler from unrolling this loop itself.
+    for (; at + 2 * Long.BYTES <= to; at += 2 * Long.BYTES, end += 4 * Long.BYTES) {
+      putHex((long) LONG.get(values, at), target, end);
+      putHex((long) LONG.get(values, at + Long.BYTES), target, end + 2 * Long.BYTES);
     }
     for (; at < to; at++, end += 2) {
       LONG.set(target, end, hex(values[at] << 24));
@@ -102,12 +104,20 @@ public final class OutputBuffer {
     size = end;
   }
 
+  private static void putHex(long word, byte[] target, int at) {
+    LONG.set(target, at, hex((int) (word >> Integer.SIZE)));
+    LONG.set(target, at + Long.BYTES, hex((int) word));
+  }
+
   /** Appends a number as EWKB has it, or those bytes in hexadecimal. */
   void putOrdinate(double value, boolean inHex) {
     long bits = Long.reverseBytes(Double.doubleToRawLongBits(value));
     reserve(2 * Long.BYTES);
-    LONG.set(bytes, size, inHex ? hex((int) (bits >> Integer.SIZE)) : bits);
-    LONG.set(bytes, size + Long.BYTES, hex((int) bits));
+    if (inHex) {
+      putHex(bits, bytes, size);
+    } else {
+      LONG.set(bytes, size, bits);
+    }
     size += inHex ? 2 * Long.BYTES : Long.BYTES;
   }
 

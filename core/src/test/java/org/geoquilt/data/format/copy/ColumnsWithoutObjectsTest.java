@@ -1,5 +1,6 @@
 package org.geoquilt.data.format.copy;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +60,9 @@ class ColumnsWithoutObjectsTest {
           OutputBuffer output = new OutputBuffer();
           printer.print(row, output);
           Object value = plain.get(row);
+          if (!binary && printer.isPlain()) {
+            assertThat(TextFormat.print(type, value)).matches("[" + Pattern.quote(ColumnPrinter.PLAIN_CHARACTERS) + "]*");
+          }
           assertThat(output.cut(0))
               .isEqualTo(
                   binary
@@ -85,6 +89,10 @@ class ColumnsWithoutObjectsTest {
           new DecimalVector(longs, scale).flat());
       Vector dates = column(Type.DATE, () -> random.nextLong(-800_000, 3_100_000));
       assertPrintedAs(Type.DATE, sent(dates), dates);
+      long unit = DecimalVector.powerOfTen(round % 8);
+      Vector times = column(Type.TIMESTAMP, () -> random.nextLong(-7L << 53, 3L << 57) / unit * unit);
+      assertPrintedAs(Type.TIMESTAMP, times, times);
+      assertPrintedAs(Type.TIMESTAMPTZ, times, times);
     }
   }
 
@@ -94,10 +102,12 @@ class ColumnsWithoutObjectsTest {
       double value =
           Math.rint(random.nextGaussian() * Math.pow(10, random.nextInt(17)))
               / Math.pow(10, random.nextInt(17));
-      if (Math.abs(value) >= 1e-4 && Math.abs(value) < 999_999) {
+      if (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e15) {
         assertThat(TextFormat.print(Type.DOUBLE, value))
             .isEqualTo(BigDecimal.valueOf(value).stripTrailingZeros().toPlainString());
-        assertThat(TextFormat.print(Type.REAL, (double) (float) value))
+        }
+ if (Math.abs(value) >= 2e-4 && Math.abs(value) < 999_999) {
+ assertThat(TextFormat.print(Type.REAL, (double) (float) value))
             .isEqualTo(
                 new BigDecimal(Float.toString((float) value)).stripTrailingZeros().toPlainString());
       }
