@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,6 +141,14 @@ class ParallelWritesTest {
     TestCluster.await(() -> client.sees("SELECT min(healthy_replicas) FROM system.tiles", "3"));
     assertThat(lines.equals(copied(query))).as("the same %s lines", lines.size()).isTrue();
     assertThat(lines).hasSize(ROWS);
+  }
+
+  /** The last row fails, so the first can only have come before it was computed. */
+  @Test
+  void testLargeCopyBeginsBeforeItsLastRowsAreJoined() throws Exception {
+    CopyOut copy = client.copying().copyOut("COPY (SELECT id, 1 / (60000 - id + 0 * zone) FROM track, zones WHERE zone < 20) TO STDOUT");
+    assertThat(new String(copy.readFromCopy(), UTF_8)).isEqualTo("1\t0\n");
+    assertThatThrownBy(() -> { while (copy.readFromCopy() != null) { Thread.onSpinWait(); } }).hasMessageContaining("division by zero");
   }
 
   @Test

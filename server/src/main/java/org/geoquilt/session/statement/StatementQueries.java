@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.plan.Union;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -270,13 +271,17 @@ public final class StatementQueries {
 
   private Query startShard(Plan plan, UnaryOperator<Plan> change) {
     QueryRequest request = request(plan);
-    String shard = settings.get(Setting.RESULT_SHARD);
-    Query query =
-        shard.isEmpty()
-            ? services.driver().startAmended(request, change)
-            : services
-                .driver()
-                .start(request, () -> change.apply(sharded(request, ResultShard.parse(shard))));
+String named = settings.get(Setting.RESULT_SHARD);
+    Optional<ResultShard> shard = named.isEmpty() ? Optional.empty() : Optional.of(ResultShard.parse(named));
+    Optional<List<Plan>> runs = inRuns(request, shard.orElse(new ResultShard(1, 1)));
+    Query query;
+    if (runs.isPresent()) {
+      query = services.driver().start(request, () -> new Union(runs.get().stream().map(run -> change.apply(planOfRun(run, request))).toList()));
+    } else if (shard.isPresent()) {
+      query = services.driver().start(request, () -> change.apply(sharded(request, shard.get())));
+    } else {
+      query = services.driver().startAmended(request, change);
+    }
     try {
       context.memory().keepPlan(query, plan);
     } catch (SqlException refused) {
@@ -301,21 +306,23 @@ public final class StatementQueries {
     return Optimizer.plan(request.plan(), request.snapshot());
   }
 
+/** The shard in which a concealed row comes would tell where it lies. */
+  private boolean isDivisible() {
+    return !context.rights().conceals() && repeatable;
+  }
+
+  private Optional<List<Plan>> inRuns(QueryRequest request, ResultShard shard) {
+    return context.exportsRows() && isDivisible() && Determinism.isRepeatable(request.plan())
+        ? new OrderRuns(request, probe -> watched(services.driver().start(requestOn(request.snapshot(), probe)))).of(shard)
+        : Optional.empty();
+  }
+
+  private static Plan planOfRun(Plan run, QueryRequest request) {
+    return Optimizer.plan(run, request.snapshot(), request.exchangeLimits());
+  }
+
   private Plan sharded(QueryRequest request, ResultShard shard) {
-    // The shard in which a concealed row comes would tell where it lies.
-    if (context.rights().conceals() || !repeatable) {
-      return shard.undivided(planOfAllShards(request));
-    }
-    boolean isRepeatable = Determinism.isRepeatable(request.plan());
-    Snapshot snapshot = request.snapshot();
-    Optional<Plan> range =
-        context.exportsRows() && isRepeatable
-            ? new OrderShard(
-                    shard, probe -> watched(services.driver().start(requestOn(snapshot, probe))))
-                .of(request.plan())
-            : Optional.empty();
-    return range
-        .map(own -> Optimizer.plan(own, snapshot))
-        .orElseGet(() -> shard.of(planOfAllShards(request), isRepeatable, snapshot.layout()));
+    Plan plan = planOfAllShards(request);
+    return isDivisible() ? shard.of(plan, Determinism.isRepeatable(request.plan()), request.snapshot().layout()) : shard.undivided(plan);
   }
 }
