@@ -1,8 +1,8 @@
 package org.geoquilt.session;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.StringWriter;
 import java.sql.SQLException;
@@ -146,9 +146,19 @@ class ParallelWritesTest {
   /** The last row fails, so the first can only have come before it was computed. */
   @Test
   void testLargeCopyBeginsBeforeItsLastRowsAreJoined() throws Exception {
-    CopyOut copy = client.copying().copyOut("COPY (SELECT id, 1 / (60000 - id + 0 * zone) FROM track, zones WHERE zone < 20) TO STDOUT");
+    CopyOut copy =
+        client
+            .copying()
+            .copyOut(
+                "COPY (SELECT id, 1 / (60000 - id + 0 * zone) FROM track, (SELECT zone FROM zones WHERE zone < 20) z) TO STDOUT");
     assertThat(new String(copy.readFromCopy(), UTF_8)).isEqualTo("1\t0\n");
-    assertThatThrownBy(() -> { while (copy.readFromCopy() != null) { Thread.onSpinWait(); } }).hasMessageContaining("division by zero");
+    assertThatThrownBy(
+            () -> {
+              while (copy.readFromCopy() != null) {
+                Thread.onSpinWait();
+              }
+            })
+        .hasMessageContaining("division by zero");
   }
 
   @Test

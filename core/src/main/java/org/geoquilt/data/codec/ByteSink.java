@@ -23,9 +23,9 @@ final class ByteSink {
   private static final int MAX_VARIABLE_LONG_BYTES = 10;
 
   /** A text of so many characters, or so many bytes, are not copied into the buffer. */
- private static final int HUGE_VALUE = 1 << 22;
+  private static final int HUGE_VALUE = 1 << 22;
 
- private static final int LONG_BYTES = 1 << 16;
+  private static final int LONG_BYTES = 1 << 16;
 
   private static final int PIECE_CHARACTERS = 1 << 16;
 

@@ -28,6 +28,9 @@ public final class ExternalSort extends ConcatenatedSource {
   /** A merge holds one batch of every run. */
   private static final int RUN_BATCH_ROWS = 1024;
 
+  private static final int BATCHES_IN_BUDGET = 1024;
+  private static final long LEAST_BATCH_BYTES = 1 << 10;
+
   /** The share of the budget that the last merge may need, and that which an earlier one takes. */
   private static final double LAST_MERGE_SHARE = 0.7;
 
@@ -84,7 +87,7 @@ public final class ExternalSort extends ConcatenatedSource {
         group.add(unmerged.remove());
       }
       try (BatchSource rows = merged(group)) {
-        writeRun(inRunBatches(rows));
+        writeRun(rows);
       }
     }
     return merged(unmerged);
@@ -127,40 +130,41 @@ public final class ExternalSort extends ConcatenatedSource {
   }
 
   private void spill() {
-    writeRun(sortHeld(batchRows(held.bytes(), held.rows())));
-  }
-
-  private int batchRows(long bytes, long rows) {
-    long rowBytes = bytes / Math.max(1, rows) + 1;
-    return Math.clamp(context.memory().limit() / 1024 / rowBytes, 1, RUN_BATCH_ROWS);
+    writeRun(sortHeld(RUN_BATCH_ROWS));
   }
 
   private void writeRun(BatchSource sorted) {
     long mergeBytes = 0;
     for (Batch batch = sorted.next(); batch != null; batch = sorted.next()) {
       context.checkpoint();
-      Batch compact = BufferedRows.compact(batch);
-      mergeBytes = Math.max(mergeBytes, SortedRunMerger.bytesFor(compact));
-      runs.append(runCount, compact);
+      mergeBytes = Math.max(mergeBytes, append(batch));
     }
     unmerged.add(new Run(runCount++, mergeBytes));
     memory.close();
   }
 
-  /** A merge gives larger batches than a run should have. */
-  private BatchSource inRunBatches(BatchSource merged) {
-    return new ConcatenatedSource() {
-      @Override
-      protected BatchSource nextPhase() {
-        Batch next = merged.next();
-        if (next == null) {
-          return null;
-        }
-        Batch rows = BufferedRows.compact(next);
-        return BatchSource.inSlices(
-            rows.size(), batchRows(BufferedRows.bytesOf(rows), rows.size()), rows::slice);
-      }
-    };
+  /**
+   * Writes rows in batches of a bounded size, and returns the most memory that a merge holds for
+   * one. Each is measured, since a few large rows may follow each other among many small ones.
+   */
+  private long append(Batch batch) {
+    Batch rows = BufferedRows.compact(batch);
+    long mostBytes = Math.max(LEAST_BATCH_BYTES, context.memory().limit() / BATCHES_IN_BUDGET);
+    long pieces =
+        Math.max(
+            Math.ceilDiv(BufferedRows.bytesOf(rows), mostBytes),
+            Math.ceilDiv(rows.size(), RUN_BATCH_ROWS));
+    if (pieces <= 1 || rows.size() <= 1) {
+      runs.append(runCount, rows);
+      return SortedRunMerger.bytesFor(rows);
+    }
+    long mergeBytes = 0;
+    int step = (int) Math.max(1, rows.size() / pieces);
+    for (int from = 0; from < rows.size(); from += step) {
+      mergeBytes =
+          Math.max(mergeBytes, append(rows.slice(from, Math.min(rows.size(), from + step))));
+    }
+    return mergeBytes;
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.geoquilt.operator.memory.OperatorContext;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Values;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,30 @@ class ExternalSortTest {
   @ParameterizedTest
   @ValueSource(longs = {100, Long.MAX_VALUE})
   void testSortsMoreRunsThanOneMergeCanHold(long limit) {
+    assertSorts(BatchSource.inSlices(ROWS, 1, (row, _) -> largeRow(row * 7L % ROWS)), ROWS, limit);
+  }
+
+  /** The mean row is small, but the large ones come together in every run. */
+  @Test
+  void testSortsFewLargeRowsAmongManySmall() {
+    int groups = 40;
+    int size = 500;
+    BatchSource shuffled =
+        BatchSource.inSlices(
+            groups,
+            1,
+            (group, _) -> {
+              List<Object[]> rows = new ArrayList<>();
+              for (int row = 0; row < size; row++) {
+                long key = (long) row * groups + group;
+                rows.add(new Object[] {key, key + "x".repeat(row == 0 ? 100_000 : 1)});
+              }
+              return Batch.ofRows(TYPES, rows);
+            });
+    assertSorts(shuffled, groups * size, Long.MAX_VALUE);
+  }
+
+  private void assertSorts(BatchSource shuffled, int count, long limit) {
     MemoryBudget budget = MemoryBudget.ofNode(2 << 20, directory);
     OperatorContext context =
         new OperatorContext() {
@@ -47,7 +72,6 @@ class ExternalSortTest {
             new Values(TYPES, Batch.ofRows(TYPES, List.of())),
             SortKey.ascending(List.of(0)),
             limit);
-    BatchSource shuffled = BatchSource.inSlices(ROWS, 1, (row, _) -> largeRow(row * 7L % ROWS));
 
     List<Object> keys = new ArrayList<>();
     try (BatchSource sorted = new ExternalSort(plan, shuffled, context)) {
@@ -59,7 +83,7 @@ class ExternalSortTest {
       }
     }
 
-    assertThat(keys).isEqualTo(LongStream.range(0, ROWS).limit(limit).boxed().toList());
+    assertThat(keys).isEqualTo(LongStream.range(0, count).limit(limit).boxed().toList());
     assertThat(budget.reserved()).isZero();
   }
 }

@@ -1,10 +1,5 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.plan.Scan;
-import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.plan.ReferencedTables;
-import org.geoquilt.optimizer.cost.CardinalityEstimator;
-import org.geoquilt.catalog.Snapshot;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,24 +7,28 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.gateway.QueryRequest;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ResultShard;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
 
 /**
  * Cuts a result that comes in the order of loading into runs of that order, each with a plan of its
- * own. The order begins with the ids of the first table, and a run joins only its own range of those.
- * The bounds follow from the ids alone.
+ * own. The order begins with the ids of the first table, and a run joins only its own range of
+ * those. The bounds follow from the ids alone.
  *
  * <p>A shard is such a run, so neither a row's shard nor its position there tells its place. A very
  * large result is computed in several runs, which start small, so that its first rows need not wait
@@ -38,7 +37,10 @@ import org.geoquilt.plan.SortKey;
  * @param queries runs a logical plan on the request's snapshot
  */
 record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
-  /** Each run scans the ids again, so a result is cut only if it has so many times the rows of a gather. */
+  /**
+   * Each run scans the ids again, so a result is cut only if it has so many times the rows of a
+   * gather.
+   */
   private static final int LEAST_GATHERS = 64;
 
   /** A run has at most so many times the rows of a gather for each worker. */
@@ -54,9 +56,9 @@ record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
 
   private record Bucket(long least, long greatest, long rows) {}
 
-/**
-   * Returns the logical plans of a shard's runs. It returns nothing if the order does not begin with row
-   * ids, or if the whole result is one run. The request's plan must be repeatable.
+  /**
+   * Returns the logical plans of a shard's runs. It returns nothing if the order does not begin
+   * with row ids, or if the whole result is one run. The request's plan must be repeatable.
    */
   Optional<List<Plan>> of(ResultShard shard) {
     Optional<FirstTable> found = firstTable(request.plan());
@@ -75,7 +77,10 @@ record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
     for (double end : ends.toDoubleArray()) {
       long to = idAfter((shard.number() - 1 + end) / shard.count(), buckets);
       Plan later = new Filter(table.rows(), Expressions.call(">=", id, PlanBuilder.bigint(from)));
-      runs.add(table.joining().apply(new Filter(later, Expressions.call("<", id, PlanBuilder.bigint(to)))));
+      runs.add(
+          table
+              .joining()
+              .apply(new Filter(later, Expressions.call("<", id, PlanBuilder.bigint(to)))));
       from = to;
     }
     return Optional.of(runs);
@@ -86,27 +91,38 @@ record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
     Optional<FirstTable> below =
         switch (plan) {
           case Project(Plan input, _) -> firstTable(input);
-          case Sort(Plan rows, List<SortKey> keys, long limit) when limit == Long.MAX_VALUE && !keys.isEmpty() && !keys.getFirst().descending() ->
+          case Sort(Plan rows, List<SortKey> keys, long limit)
+              when limit == Long.MAX_VALUE && !keys.isEmpty() && !keys.getFirst().descending() ->
               FirstTable.of(rows, keys.getFirst().column());
           default -> Optional.empty();
         };
-    return below.map(table -> new FirstTable(table.rows(), table.id(), rows -> plan.mapInputs(_ -> table.joining().apply(rows))));
+    return below.map(
+        table ->
+            new FirstTable(
+                table.rows(),
+                table.id(),
+                rows -> plan.mapInputs(_ -> table.joining().apply(rows))));
   }
 
   /**
-   * Returns the share of the shard's rows after which each run ends. Every run reads the tables again,
-   * so there is only one unless the result has most rows of the first table, and far more than the others.
+   * Returns the share of the shard's rows after which each run ends. Every run reads the tables
+   * again, so there is only one unless the result has most rows of the first table, and far more
+   * than the others.
    */
   private DoubleArrayList runEnds(ResultShard shard, FirstTable table) {
     Snapshot snapshot = request.snapshot();
     double rows = new CardinalityEstimator(snapshot).rows(request.plan()) / shard.count();
     double gather = Math.max(1, request.exchangeLimits().gatherRows());
-long first = storedRows(table.rows());
- long others = storedRows(request.plan()) - first;
+    long first = storedRows(table.rows());
+    long others = storedRows(request.plan()) - first;
     DoubleArrayList ends = new DoubleArrayList();
     if (rows > LEAST_GATHERS * gather && 2 * rows > first && rows > GROWTH * others) {
-      double most = Math.max(GATHERS_A_WORKER * gather * snapshot.layout().workers().size(), rows / MOST_RUNS);
-      for (double run = gather / 4, end = run; end < rows - run && ends.size() < MOST_RUNS; end += run) {
+      double most =
+          Math.max(
+              GATHERS_A_WORKER * gather * snapshot.layout().workers().size(), rows / MOST_RUNS);
+      for (double run = gather / 4, end = run;
+          end < rows - run && ends.size() < MOST_RUNS;
+          end += run) {
         ends.add(end / rows);
         run = Math.min(most, run * GROWTH);
       }
@@ -116,7 +132,9 @@ long first = storedRows(table.rows());
   }
 
   private long storedRows(Plan plan) {
-    return plan instanceof Scan scan ? request.snapshot().table(scan.table()).orElseThrow().rows() : plan.inputs().stream().mapToLong(this::storedRows).sum();
+    return plan instanceof Scan scan
+        ? request.snapshot().table(scan.table()).orElseThrow().rows()
+        : plan.inputs().stream().mapToLong(this::storedRows).sum();
   }
 
   private List<Bucket> buckets(Plan rows, Expr id) {
@@ -149,10 +167,7 @@ long first = storedRows(table.rows());
 
   /** Returns the id that follows this share of the rows. */
   private static long idAfter(double share, List<Bucket> buckets) {
-    long left =
-        (long)
-            Math.ceil(
-                buckets.stream().mapToLong(Bucket::rows).sum() * share);
+    long left = (long) Math.ceil(buckets.stream().mapToLong(Bucket::rows).sum() * share);
     for (Bucket bucket : buckets) {
       if (left < bucket.rows) {
         return bucket.least + (bucket.greatest - bucket.least + 1) * left / bucket.rows;

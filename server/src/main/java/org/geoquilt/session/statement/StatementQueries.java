@@ -1,6 +1,5 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.plan.Union;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -21,6 +20,7 @@ import org.geoquilt.optimizer.distribution.ResultShard;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.Union;
 import org.geoquilt.session.activity.ConfigHoisting;
 import org.geoquilt.session.activity.SignalFunctions;
 import org.geoquilt.session.state.Cancellation;
@@ -271,12 +271,22 @@ public final class StatementQueries {
 
   private Query startShard(Plan plan, UnaryOperator<Plan> change) {
     QueryRequest request = request(plan);
-String named = settings.get(Setting.RESULT_SHARD);
-    Optional<ResultShard> shard = named.isEmpty() ? Optional.empty() : Optional.of(ResultShard.parse(named));
+    String named = settings.get(Setting.RESULT_SHARD);
+    Optional<ResultShard> shard =
+        named.isEmpty() ? Optional.empty() : Optional.of(ResultShard.parse(named));
     Optional<List<Plan>> runs = inRuns(request, shard.orElse(new ResultShard(1, 1)));
     Query query;
     if (runs.isPresent()) {
-      query = services.driver().start(request, () -> new Union(runs.get().stream().map(run -> change.apply(planOfRun(run, request))).toList()));
+      query =
+          services
+              .driver()
+              .start(
+                  request,
+                  () ->
+                      new Union(
+                          runs.get().stream()
+                              .map(run -> change.apply(planOfRun(run, request)))
+                              .toList()));
     } else if (shard.isPresent()) {
       query = services.driver().start(request, () -> change.apply(sharded(request, shard.get())));
     } else {
@@ -306,14 +316,17 @@ String named = settings.get(Setting.RESULT_SHARD);
     return Optimizer.plan(request.plan(), request.snapshot());
   }
 
-/** The shard in which a concealed row comes would tell where it lies. */
+  /** The shard in which a concealed row comes would tell where it lies. */
   private boolean isDivisible() {
     return !context.rights().conceals() && repeatable;
   }
 
   private Optional<List<Plan>> inRuns(QueryRequest request, ResultShard shard) {
     return context.exportsRows() && isDivisible() && Determinism.isRepeatable(request.plan())
-        ? new OrderRuns(request, probe -> watched(services.driver().start(requestOn(request.snapshot(), probe)))).of(shard)
+        ? new OrderRuns(
+                request,
+                probe -> watched(services.driver().start(requestOn(request.snapshot(), probe))))
+            .of(shard)
         : Optional.empty();
   }
 
@@ -323,6 +336,8 @@ String named = settings.get(Setting.RESULT_SHARD);
 
   private Plan sharded(QueryRequest request, ResultShard shard) {
     Plan plan = planOfAllShards(request);
-    return isDivisible() ? shard.of(plan, Determinism.isRepeatable(request.plan()), request.snapshot().layout()) : shard.undivided(plan);
+    return isDivisible()
+        ? shard.of(plan, Determinism.isRepeatable(request.plan()), request.snapshot().layout())
+        : shard.undivided(plan);
   }
 }

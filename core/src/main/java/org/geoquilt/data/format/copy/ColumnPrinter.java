@@ -1,7 +1,5 @@
 package org.geoquilt.data.format.copy;
 
-import org.geoquilt.data.type.Times;
-import org.geoquilt.data.type.SessionZone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -13,6 +11,8 @@ import org.geoquilt.data.format.Ewkb;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.columns.BlockColumn;
 import org.geoquilt.data.format.columns.PackedObjects;
+import org.geoquilt.data.type.SessionZone;
+import org.geoquilt.data.type.Times;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.LongVector;
@@ -34,9 +34,9 @@ public final class ColumnPrinter {
   private enum Form {
     INTEGERS,
     DATES,
- TIMESTAMPS,
- DECIMALS,
- POINTS,
+    TIMESTAMPS,
+    DECIMALS,
+    POINTS,
     PACKED,
     PACKED_AS_HEX,
     OBJECTS
@@ -79,12 +79,15 @@ public final class ColumnPrinter {
     } else if (column instanceof PackedObjects bytes && PackedObjects.suits(type)) {
       packed = bytes.values();
       return bytes.areShapes() && !binary ? Form.PACKED_AS_HEX : Form.PACKED;
-    } else if (decimals != null || (!binary && (type.isInteger() || type == Type.DATE || isClockTime()))) {
+    } else if (decimals != null
+        || (!binary && (type.isInteger() || type == Type.DATE || isClockTime()))) {
       LongVector longs = decimals != null ? decimals.unscaled() : (LongVector) column.flat();
       numbers = longs.values();
       nulls = longs.nulls();
       scale = decimals != null ? decimals.scale() : 0;
-      return isClockTime() ? Form.TIMESTAMPS : type == Type.DATE ? Form.DATES : scale > 0 ? Form.DECIMALS : Form.INTEGERS;
+      return isClockTime()
+          ? Form.TIMESTAMPS
+          : type == Type.DATE ? Form.DATES : scale > 0 ? Form.DECIMALS : Form.INTEGERS;
     }
     return Form.OBJECTS;
   }
@@ -113,8 +116,8 @@ public final class ColumnPrinter {
       case INTEGERS, DECIMALS -> printNumber(numbers[row], output);
       case DATES -> printDate(numbers[row], output);
       case TIMESTAMPS -> printTimestamp(numbers[row], output);
- case POINTS -> {
- output.put(pointHeader);
+      case POINTS -> {
+        output.put(pointHeader);
         output.putOrdinate(points.x()[row], !binary);
         output.putOrdinate(points.y()[row], !binary);
       }

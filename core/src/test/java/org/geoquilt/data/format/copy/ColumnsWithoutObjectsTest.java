@@ -1,6 +1,5 @@
 package org.geoquilt.data.format.copy;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.format.TextFormat;
@@ -61,7 +61,8 @@ class ColumnsWithoutObjectsTest {
           printer.print(row, output);
           Object value = plain.get(row);
           if (!binary && printer.isPlain()) {
-            assertThat(TextFormat.print(type, value)).matches("[" + Pattern.quote(ColumnPrinter.PLAIN_CHARACTERS) + "]*");
+            assertThat(TextFormat.print(type, value))
+                .matches("[" + Pattern.quote(ColumnPrinter.PLAIN_CHARACTERS) + "]*");
           }
           assertThat(output.cut(0))
               .isEqualTo(
@@ -90,7 +91,8 @@ class ColumnsWithoutObjectsTest {
       Vector dates = column(Type.DATE, () -> random.nextLong(-800_000, 3_100_000));
       assertPrintedAs(Type.DATE, sent(dates), dates);
       long unit = DecimalVector.powerOfTen(round % 8);
-      Vector times = column(Type.TIMESTAMP, () -> random.nextLong(-7L << 53, 3L << 57) / unit * unit);
+      Vector times =
+          column(Type.TIMESTAMP, () -> random.nextLong(-7L << 53, 3L << 57) / unit * unit);
       assertPrintedAs(Type.TIMESTAMP, times, times);
       assertPrintedAs(Type.TIMESTAMPTZ, times, times);
     }
@@ -105,9 +107,9 @@ class ColumnsWithoutObjectsTest {
       if (Math.abs(value) >= 1e-4 && Math.abs(value) < 1e15) {
         assertThat(TextFormat.print(Type.DOUBLE, value))
             .isEqualTo(BigDecimal.valueOf(value).stripTrailingZeros().toPlainString());
-        }
- if (Math.abs(value) >= 2e-4 && Math.abs(value) < 999_999) {
- assertThat(TextFormat.print(Type.REAL, (double) (float) value))
+      }
+      if (Math.abs(value) >= 2e-4 && Math.abs(value) < 999_999) {
+        assertThat(TextFormat.print(Type.REAL, (double) (float) value))
             .isEqualTo(
                 new BigDecimal(Float.toString((float) value)).stripTrailingZeros().toPlainString());
       }
