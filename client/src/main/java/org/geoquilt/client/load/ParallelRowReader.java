@@ -1,14 +1,14 @@
 package org.geoquilt.client.load;
 
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Throwables;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.client.read.Heading;
