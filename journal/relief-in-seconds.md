@@ -25,7 +25,7 @@ These are parts of a core, in 50 s of the first two minutes.
 | the delay | 90 s | 30 s if all of a set's replicas have over four tasks waiting for each core, and it has 1.5 times the mean; otherwise 90 s |
 | a late or missing report | forgets all debts and traces | does so only the second time in a row |
 | the survey of 400 workers | every 10 s | every 4 s |
-| capacity | cores times speed | also times the CPU time that a task gets for each second on a core, within 1.5 of the median |
+| capacity | cores times speed | also times the CPU time that a task gets for each second on a core, within 2.5 of the median |
 | a plan | levels to 1.05 times the mean | levels to a utilisation of 0.55, but within 1.05 to 1.4 times the mean |
 | copies from an overloaded giver | rest two thirds of the time | do not rest |
 
@@ -40,6 +40,13 @@ That gentler plan uncovered an older fault. A spare is drawn to the busiest regi
 Groups are now also read by who has the fewest peers, where only that reading fits.
 
 **The capacity is bounded** because an overloaded worker loses part of its core to its own queue. By the raw ratio the hot group looked four times the mean, where its share of busy time was two.
+The bound was 1.5 at first, and the trial below shed too little with it.
+
+## A trial with Atlas's mix
+
+Nine workers held scale 0.0036 at 12d9d74f. One group's three workers shared one core, and 150 queries a second were offered beside a thin feed for four minutes. It is one run, on a heavily shared machine.
+The group read 0.8 with tasks always waiting, and the others 0.1 to 0.3. The first move began after 30 s. Three moves took 24, 14 and 24 s, of which the takers' warm-up was nearly all, and copied 2, 1 and 3% of the rows.
+After the second, the cluster kept up with the rate, but it had not cleared its backlog of 50 s by the end. Ten answers and 2,860 writes were checked, and were right.
 
 ## Fewer tasks
 

@@ -28,7 +28,7 @@ public final class MeasuredWork {
    * The same for the part of a core that its tasks get. An overloaded worker loses much of that to
    * its own queue and calls, and has it back once it is relieved.
    */
-  private static final double MOST_YIELD = 1.5;
+  private static final double MOST_YIELD = 2.5;
 
   /**
    * So much time is added to a worker's as a task at full speed, since an idle one tells little.

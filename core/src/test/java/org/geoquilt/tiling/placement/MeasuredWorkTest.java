@@ -95,7 +95,7 @@ class MeasuredWorkTest {
 
     Layout after = Placement.follow(before, ROWS, measured, hosts, 0);
 
-    assertThat(work.loads(after).get(robbed.getFirst())).isBetween(0.6, 0.8);
+    assertThat(work.loads(after).get(robbed.getFirst())).isBetween(0.45, 0.65);
   }
 
   @Test
