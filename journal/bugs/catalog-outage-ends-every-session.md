@@ -16,8 +16,18 @@ Two things had relied on the end of the session, because an operator always take
 
 - A statement that is sent during the outage still fails with 58000 after 20 s, or after 1 s once the node has been without a server for 20 s. That aborts its transaction. Only transactions that are idle meanwhile outlive a long outage.
 - A gateway that is cut off alone loses its session after 10 s, as before.
-- The servers serve for about a second before the forced coordinator records the recovery. A load that commits in that moment is stored, although it may have read lost commits. In release 0.4 a small load had the same window, and by the code a large one had the 10 s for which the servers kept its abandoned session. To close it, the forced coordinator must record the recovery before any server takes clients.
+- The servers serve for about a second before the forced coordinator records the recovery. A load that committed in that moment was stored, although it might have read lost commits; the last section mends that. In release 0.4 a small load had the same window, and by the code a large one had the 10 s for which the servers kept its abandoned session. To close it, the forced coordinator must record the recovery before any server takes clients.
 
 **Tests.** `HalfAliveGatewayTest.testOutageOfTheCatalogCostsNoOpenLoad` and `testForcedRecoveryEndsAnOpenLoad`.
 
 **Cost.** After each lost connection, every node reads the lineage up to ten times.
+
+## The second before a forced recovery
+
+A gateway that had read lost commits already refused a head with a lower number. Two ways round that remained, and both were found by reading.
+
+- Other gateways could commit until the head had passed the lost version's number. The first gateway then read on, and committed its open load. `ForkGuard` now compares the newest version that a node knows with the stored one of that number, once for each session and each term of ZooKeeper's leader. The node gets 58000 until it has learned of the recovery, which ends its open loads.
+- A committer that had not seen the lost commits admitted a small load whose sender had. It now refuses a load that has seen a later version than the head.
+
+`ForkGuardTest` fails without the first, and `EpochValidatorTest` covers the second. Neither case was provoked on real processes.
+One case stays, by reading: a small load that reached the committer before the outage and outlives it there, which takes a recovery within about 40 s, while other loads give the lost numbers out again before its epoch begins.

@@ -45,12 +45,14 @@ final class VersionReader {
 
   private final CatalogEntries entries;
   private final ChunkReader reader;
+  private final ForkGuard forks;
   private final Map<Long, Object> decoded = new MapMaker().weakValues().makeMap();
   private volatile CatalogVersion newest;
   private volatile ChunkedEntry<Layout, Tile> lastLayout;
 
   VersionReader(CatalogEntries entries) {
     this.entries = entries;
+    forks = new ForkGuard(entries);
     reader = new ChunkReader(entries.store());
   }
 
@@ -64,11 +66,7 @@ final class VersionReader {
   static CatalogEntries.Read<CatalogProto.Root> notBefore(
       long seen, CatalogEntries.Read<CatalogProto.Root> head) {
     if (head.value().getVersion() < seen) {
-      throw new SqlException(
-          SqlState.UNAVAILABLE,
-          "the catalog went back from version " + seen + " to " + head.value().getVersion(),
-          "Restore the coordinators' newest directories.",
-          null);
+      throw ForkGuard.wentBack("from version " + seen + " to " + head.value().getVersion());
     }
     return head;
   }
@@ -106,6 +104,7 @@ final class VersionReader {
     if (known != null && known.root().equals(root)) {
       return known;
     }
+    forks.requireAncestor(Optional.ofNullable(known));
     // A table that is listed in a chunk of its page is read only when that page is.
     Stream<Long> tables =
         root.getPagesList().stream().flatMap(page -> page.getTablesList().stream());

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Queues;
 import java.io.ByteArrayOutputStream;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.error.SqlException;
@@ -44,8 +45,7 @@ final class EpochTransport implements Transport {
   private final Map<String, List<ReplicaRequest>> unsent = new LinkedHashMap<>();
   private final BlockingQueue<List<ReplicaRequest.Report>> reports = new LinkedBlockingQueue<>();
 
-  private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments =
-      new ConcurrentHashMap<>();
+  private final Map<ReplicaRequest.Segment, SegmentProtocol.Chunk> segments = new HashMap<>();
 
   /** The probes of one round all have the same list, which is encoded once. */
   private final IdentityHashMap<List<ChangeLog>, Map<Long, byte[]>> encodedLogs =
@@ -86,7 +86,10 @@ final class EpochTransport implements Transport {
           distinct.put(ship.segment(), ship);
         }
       }
-      List.copyOf(distinct.values()).parallelStream().forEach(this::segment);
+      distinct.keySet().removeAll(segments.keySet());
+      segments.putAll(
+          List.copyOf(distinct.values()).parallelStream()
+              .collect(toMap(ReplicaRequest.Ship::segment, EpochTransport::cut)));
     }
   }
 
@@ -95,7 +98,8 @@ final class EpochTransport implements Transport {
     List<ChangeLog> probed = List.of();
     for (ReplicaRequest request : requests) {
       switch (request) {
-        case ReplicaRequest.Ship ship -> files.add(segment(ship));
+        case ReplicaRequest.Ship ship ->
+            files.add(segments.computeIfAbsent(ship.segment(), _ -> cut(ship)));
         case ReplicaRequest.Probe probe -> probed = probe.logs();
         case ReplicaRequest.Assemble _, ReplicaRequest.Copy _ ->
             throw new IllegalArgumentException("an epoch has all its rows at the gateway");
@@ -124,14 +128,10 @@ final class EpochTransport implements Transport {
     }
   }
 
-  private SegmentProtocol.Chunk segment(ReplicaRequest.Ship ship) {
-    return segments.computeIfAbsent(
-        ship.segment(),
-        _ -> {
-          ByteArrayOutputStream out = new ByteArrayOutputStream();
-          ship.sorter().writeSegment(ship.ranges(), out);
-          return new SegmentProtocol.Chunk(ship.part(), out.toByteArray());
-        });
+  private static SegmentProtocol.Chunk cut(ReplicaRequest.Ship ship) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ship.sorter().writeSegment(ship.ranges(), out);
+    return new SegmentProtocol.Chunk(ship.part(), out.toByteArray());
   }
 
   private List<ReplicaRequest.Report> call(

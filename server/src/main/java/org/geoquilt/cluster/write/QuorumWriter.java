@@ -133,9 +133,12 @@ final class QuorumWriter {
               || transport.nanoTime() - started > patience.witnesses().toNanos())) {
         probed = tally.layout().workers();
       }
-      Optional<Tile> awaited = tally.unsaved(staged).or(() -> unproved);
+      Optional<Tile> unsaved = tally.unsaved(staged);
+      Optional<Tile> awaited = unsaved.or(() -> unproved);
       Optional<Tile> lost =
-          tally.unsavable(staged).or(() -> unproved.flatMap(_ -> tally.unreached(proof, true)));
+          unsaved
+              .flatMap(_ -> tally.unsavable(staged))
+              .or(() -> unproved.flatMap(_ -> tally.unreached(proof, true)));
       if (hopeless.lasted(lost.isPresent()).compareTo(patience.unreachable()) > 0) {
         throw refusal(lost.orElseThrow(), latest);
       }

@@ -12,6 +12,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CommitFence;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.tiling.Layout;
@@ -59,6 +60,26 @@ class EpochValidatorTest {
             catalog.loadRecords().lookUp(List.of()));
 
     assertThat(decision.rejected().values()).containsExactly(new CommitVerdict.Outdated());
+  }
+
+  @Test
+  void testLoadThatHasSeenALostVersionIsRefused() {
+    SmallLoad load =
+        new SmallLoad(
+            new CommitFence.Ticket(-1, 0, 3),
+            LoadRequest.UNLABELLED,
+            List.of(),
+            List.of(),
+            List.of(),
+            0);
+    Snapshot older = new Snapshot(2, List.of(), Layout.UNPLACED);
+
+    EpochValidator.Decision decision =
+        new EpochValidator()
+            .decide(List.of(load), List.of(), older, 0, catalog.loadRecords().lookUp(List.of()));
+
+    assertThat(decision.admitted()).isEmpty();
+    assertThat(decision.rejected().get(-1L)).isInstanceOf(CommitVerdict.Refused.class);
   }
 
   private SmallLoad comparingAndDeleting(Table table, long compared, long deleted) {
