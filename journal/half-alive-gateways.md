@@ -48,7 +48,7 @@ The floor is about 2.4 s, since the script's balancer waits 1.5 s after the last
 
 ## A silent or crawling leader of ZooKeeper
 
-This is not on main. Commit 406aa66a halves ZooKeeper's tick, so that followers wait 750 ms for their leader and not 1.5 s. A leader still waits 4 s for a follower's sync. `ServerWatchdog` knocks for 400 ms and not 1 s, or clients would find the new leader no sooner.
+A [rule by time lost](faults-within-two-seconds.md) has since been built. Commit 406aa66a, which came before it, halves ZooKeeper's tick, so that followers wait 750 ms for their leader and not 1.5 s. A leader still waits 4 s for a follower's sync. `ServerWatchdog` knocks for 400 ms and not 1 s, or clients would find the new leader no sooner.
 
 | fault, seed 6413 | longest waits |
 |---|---|
