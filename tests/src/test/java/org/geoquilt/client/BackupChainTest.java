@@ -172,6 +172,21 @@ class BackupChainTest {
     assertThat(remarks).singleElement().asString().contains("another cluster");
   }
 
+  /** The rows keep their ids when they leave the name with their table, and when they return. */
+  @Test
+  void testRowsThatComeBackUnderANameAreRestored() throws Exception {
+    createBirds(10);
+    backUp(source, 0, null);
+    source.sql().run("ALTER TABLE birds RENAME TO old");
+    source.sql().run("CREATE TABLE birds (LIKE old); " + insert(11, 90));
+    backUp(source, 1, 0);
+    source.sql().run("CALL system.append('old', 'birds')");
+    for (int since = 0; since <= 1; since++) {
+      backUp(source, 2 + since, since);
+      assertThat(restored(2 + since, null)).isEqualTo(contents(source));
+    }
+  }
+
   @Test
   void testNamedSnapshotIsWrittenOnce() throws Exception {
     createBirds(100);

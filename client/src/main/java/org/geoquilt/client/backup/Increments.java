@@ -120,6 +120,9 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
       return whole(table, "its changes do not add up with the earlier backup");
     } else if (removed.rows + removedEarlier(table) > Math.min(rows / 2, MOST_REMOVED_ROWS)) {
       return whole(table, "the chain would hold too many of its deleted rows");
+    } else if (removed.rows > 0 && removed.rows == inherited.count()) {
+      // Another table may have taken the name. The rows could then come back with the same ids.
+      return whole(table, "none of its earlier rows is left");
     }
     return Optional.of(new Change(inherited, added, removed));
   }

@@ -90,7 +90,7 @@ record RowFiles(String table, List<BackupChain.File> files) {
     requireAll(lines - skipped[0]);
   }
 
-  /** No id is used twice, so it does not matter in which link a row is removed. */
+  /** No id is stored twice in a chain, so it does not matter in which link a row is removed. */
   private long[] removedIds() throws IOException {
     LongStream.Builder ids = LongStream.builder();
     for (BackupChain.File file : filesOf(Manifest.Rows.Kind.REMOVED)) {
