@@ -36,6 +36,7 @@ Offering no derived bound beside any key would have left `a.kind = b.kind AND ST
 - A later load chooses the column of a feature's id anew (`later-load-moves-feature-ids`, which now has a test).
 - A spatial search wins against a computed key, so `a.id = b.id + 1 AND ST_DWithin(a.g, b.g, 7)` is quadratic. The plain form was so in 0.4, and `... IS TRUE` has now joined it. The estimator should see through `+ 1`.
 - A search for nearest rows ignores a selective equality. With 1,000 probes and 200 of 200,000 rows for each key it takes 4 s, in 0.4 too. With an `OFFSET`, 0.4 used a hash join and took 0.2 s, and now it takes the same 4 s. Choosing by the key's count of values was not built, because a key that follows places, such as a zone or a track, makes the search the quicker plan, and no statistic tells that.
+  **Since mended.** An eighth of the probes search first, and if too few of their nearest pass the equality, all turn to a hash join. That takes about 0.7 s on a busy machine.
 - A limit of billions makes a search for nearest rows take 4 s on 400 rows, in 0.4 too, and now also with an `OFFSET`.
 - `a.zone + b.zone = 0 AND ST_Intersects(a.g, b.g) IS TRUE` now fails on mixed SRIDs, as the plain form did, and as [the manual](../docs/sql.md) says.
 - Not tried: the two mended leaks of restores and `REVOKE`, what `waits_for` shows a reader, portals, and cancels through other gateways. Those were only read in part. The moment between a restore's last check and its commit was not hit.

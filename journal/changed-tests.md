@@ -536,3 +536,5 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `MergeOrderWriterTest` | It reads a stretch of the order through a merged field, since the order no longer gives out its entries in bulk. | It is as strict, with the same limits on bytes, and has one more case. |
 | `RollupTest` | A rollup's first query no longer scans, so it skips nothing by a key index. A join that is cheap from block totals needs 25 askings to pay for a rollup, not 5. A scan no longer switches to a rollup midway: tasks that overlap pay in advance. | It still demands every row from a rollup after a key lookup, and after each number of deletions. Of nine overlapping scans, at most three may read the rows. |
 | `ChangingTablesTest` | Its tombstones of giants had wrong home keys, since it read them from segments that are not their homes. One then deleted a shape in only one of its two segments, which no store can. | It is stricter: those deletions now take effect. |
+| `CrossingsTest` | It takes the matrix from `Contacts`, which replaced that of `Crossings`, and also compares unions and results with holes. | It is stricter. |
+| `TimeBucketsTest` | It moved with its class, and also reads times in other zones and through `to_char`. | It is stricter. |

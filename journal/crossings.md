@@ -31,8 +31,16 @@ and PostGIS rounds alike, so areas under 1,000 m² are still left to the library
 Each vertex of one shape used to search the other's tree. `NearestLeaves` now walks both trees at once, for a distance and for a comparison with a limit.
 A distance join tests the terms of its condition that read no shape, such as a range of dates, before it compares two shapes. If one of those fails with an error of data, all pairs are compared first, as before.
 
+## Shared borders, holes and unions
+
+Neighbouring parcels share a border, so `ST_Touches` built an `Arrangement` for every pair, at 20 µs. `Contacts` now gives the matrix of any two simple outlines.
+Edges either cross inside both or meet at a vertex, and the rays that leave such a vertex tell where each chain runs on. No place is computed, so exact orientations decide everything, and no perturbation is needed.
+It replaced the matrix of `Crossings`, which now serves only overlays. `ContactsTest` compares it with `Arrangement`.
+
+A stored shape's outline, and whether it is simple, are kept with its segment. `CrossingOverlay` also traces results with holes, `ST_Union` of two shapes, and the steps of a dissolve, still vertex for vertex.
+`dissolve_by_year` went from about 1.4 s to 1.05 s on a busy machine. [The other figures](inside-outside-or-in-doubt.md#figures) are with those of the distances.
+
 ## What comes next
 
-- A first pair still costs about 13 µs for two lines of 20 vertices, and 50 µs for each function of two polygons of 125, on a busy machine. Decoding and outlining, the test of simplicity and the crossings have about a third each. Outlines that are kept with the segment would save two of those.
-- Shapes that share a border cost about 20 µs the first time.
-- Results with holes, `ST_Union`, giant lines and pairs of giants take the old path.
+- Overlays of shapes that share a border, giant lines and pairs of giants take the old path.
+- The rays at shared vertices are a third of a first `ST_Touches` of two neighbours.

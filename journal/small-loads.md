@@ -58,3 +58,7 @@ Workers' CPU for them in ms, and the worst ratio of one to its warm cost; one ru
 
 **The two large tables gained nothing**, since their indexes were built ahead already. Their first query still pays, I suppose, to bring the new
 file into the buffer pool and to summarise its blocks. The second is within 13% of the warm sum.
+
+**Across borders.** [Indexes are now carried](shards-and-feeds.md) through a merge, but that gave up altogether if one shape crossed a border between two sources, or if there were over 4 million points.
+In a run on 96 machines, one worker so spent 27% of its time joining merged rows again, though all workers together spent 2%. Such a shape now has the union of its copies' pairs,
+and only one through which the merge draws a new border is joined anew. `JoinIndexTest` counts that; the gain was not timed.

@@ -269,17 +269,20 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   }
 
   private long[] findShapesWithin(KeyRanges region) {
-    BitSet inside = runsIn(region).inside();
+    RunsInRanges runs = runsIn(region);
     KeyRanges covered = region.intersection(segment.coverage());
     long[] words = new long[Math.ceilDiv(segment.rows(), Long.SIZE)];
     for (int row = 0; row < segment.rows(); row++) {
-      Checkpoint.poll();
+      int run = row / Segment.RUN_ROWS;
+      if (!runs.meeting().get(run)) {
+        row = (run + 1) * Segment.RUN_ROWS - 1;
+        continue;
+      }
       boolean within =
           switch (segment.form(row)) {
             case PLACELESS, POINT -> false;
             case ORDINARY ->
-                inside.get(row / Segment.RUN_ROWS)
-                    || region.contains(SegmentIndex.box(segment, row));
+                runs.inside().get(run) || region.contains(SegmentIndex.box(segment, row));
             case GIANT -> covered.contains(segment.footprint(row));
           };
       words[row / Long.SIZE] |= (within ? 1L : 0) << row;

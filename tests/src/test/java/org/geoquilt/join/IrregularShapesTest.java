@@ -82,6 +82,29 @@ class IrregularShapesTest {
         .satisfies(sum -> assertThat(Long.parseLong(sum)).isLessThan(200_000));
   }
 
+  /** The arc between the ends of each rope runs about a quarter of a degree north of their box. */
+  @Test
+  void aCircleFindsEdgesThatLeaveTheirBoxes() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE ropes AS
+          SELECT i AS id, ST_MakeLine(ST_Point(0, 40 + i / 100.0, 4326), ST_Point(16, 40 + i / 100.0, 4326)) AS g
+          FROM generate_series(0, 999) i""");
+    for (String latitude : List.of("40.3", "45", "50.25")) {
+      String centre = "'POINT(8 %s)'::geography".formatted(latitude);
+      List<String> measured =
+          analyst.run(
+              "SELECT id FROM (SELECT id, ST_Distance(g::geography, %s) AS d FROM ropes OFFSET 0) t WHERE d + id * 0 <= 3000 ORDER BY 1"
+                  .formatted(centre));
+      assertThat(measured).isNotEmpty();
+      assertThat(
+              analyst.run(
+                  "SELECT id FROM ropes WHERE ST_DWithin(g::geography, %s, 3000) ORDER BY 1"
+                      .formatted(centre)))
+          .isEqualTo(measured);
+    }
+  }
+
   @Test
   void nullShapesAreNotCountedInAJoinByEitherColumn() throws SQLException {
     String counts = "SELECT count(*), count(start), count(finish) FROM rides ";

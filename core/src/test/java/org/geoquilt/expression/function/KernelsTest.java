@@ -19,6 +19,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -57,6 +58,17 @@ class KernelsTest {
   }
 
   @Test
+  void pointsThatAreObjectsHaveTheDistancesOfEachPairAlone() {
+    for (int round = 0; round < 2000; round++) {
+      String function = List.of("st_distance", "<->", "st_distancesphere").get(round % 3);
+      Expr distance = Expressions.call(function, POINT, new Expr.Input(1, GEOMETRY));
+      Batch pair = new Batch(1, List.of(points(1).column(0).flat(), points(1).column(0).flat()));
+      assertThat(outcomes(distance, pair).getFirst())
+          .isEqualTo(outcomes(distance, pair.take(new int[] {0, -1})).getFirst());
+    }
+  }
+
+  @Test
   void computedPointsCanBePaddedWithNulls() {
     Vector padded = points(3).column(0).take(new int[] {2, -1});
     assertThat(List.of(padded.isNull(0), padded.isNull(1))).containsExactly(false, true);
@@ -75,6 +87,26 @@ class KernelsTest {
           };
       assertThat((BigDecimal) Casts.convert(value, DOUBLE, NUMERIC))
           .isEqualByComparingTo(new BigDecimal(value, Casts.DOUBLE_DIGITS));
+    }
+  }
+
+  @Test
+  void aConstantDividesAsAnyDivisorDoes() {
+    Expr dividend = new Expr.Input(0, Type.BIGINT);
+    for (int round = 0; round < 20_000; round++) {
+      long by = Math.max(1, (1L << random.nextInt(34)) + random.nextInt(-2, 3));
+      long top = (1L << 32) - 1 + (round % 8 == 0 ? 1 : 0);
+      long[] values = {0, top, top / by * by, Math.abs(top / by * by - 1), random.nextLong(top)};
+      values[0] = round % 8 == 1 ? -by - 1 : 0;
+      for (String operator : List.of("/", "%")) {
+        Expr call = Expressions.call(operator, dividend, new Expr.Constant(by, Type.BIGINT));
+        assertThat(outcomes(call, new Batch(values.length, List.of(new LongVector(values)))))
+            .isEqualTo(
+                Arrays.stream(values)
+                    .mapToObj(
+                        value -> String.valueOf(operator.equals("/") ? value / by : value % by))
+                    .toList());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.join.nearest;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +63,9 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   private static final double SCAN_COST = 0.1;
 
   private static final double PAIR_COST = 0.25;
+
+  /** One in so many rows searches first, to show how many of the nearest pass an equality. */
+  private static final int ROWS_FOR_EACH_TRIED = 8;
 
   private final NearestSearch plan;
   private final JoinContext task;
@@ -138,13 +142,12 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       if (plan.kind() == JoinKind.LEFT && eligible.length < batch.size()) {
         addUnmatched(eligible);
       }
-      int[] pending = suited(eligible);
-      long most = Math.max(plan.count(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
-      long wanted = order.ofPair == null ? plan.count() : plan.count() + 1;
-      for (; pending.length > 0 && wanted <= most + 1; wanted *= 4) {
-        pending = unlessKeysAreCheaper(searchRuns(pending, (int) wanted));
+      int[] suited = suited(eligible);
+      int tried = Math.ceilDiv(suited.length, mayTurnToKeys() ? ROWS_FOR_EACH_TRIED : 1);
+      int[] rest = Arrays.copyOfRange(suited, tried, suited.length);
+      if (!searchFartherAndFarther(Arrays.copyOf(suited, tried), rest)) {
+        searchFartherAndFarther(rest, new int[0]);
       }
-      left.addElements(left.size(), pending);
       meter.count("nearest search of a run", eligible.length - left.size() - joinedByKeys);
       if (!left.isEmpty()) {
         int[] rows = left.toIntArray();
@@ -152,6 +155,21 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       }
       output.removeIf(rows -> rows.size() == 0);
       return output;
+    }
+
+    /** Returns whether it turned to the keys, and so has joined the waiting rows too. */
+    private boolean searchFartherAndFarther(int[] rows, int[] waiting) {
+      long most = Math.max(plan.count(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
+      long wanted = order.ofPair == null ? plan.count() : plan.count() + 1;
+      int[] pending = rows;
+      for (; pending.length > 0 && wanted <= most + 1; wanted *= 4) {
+        pending = searchRuns(pending, (int) wanted);
+        if (pending.length > 0 && turnsToKeys(Ints.concat(pending, waiting))) {
+          return true;
+        }
+      }
+      left.addElements(left.size(), pending);
+      return false;
     }
 
     private void addUnmatched(int[] eligible) {
@@ -207,30 +225,30 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       return ranking.unfinished.toIntArray();
     }
 
+    private boolean mayTurnToKeys() {
+      return !hasTriedKeys && !plan.bounded() && !order.equalities.equals(Expr.TRUE);
+    }
+
     /**
      * An equality that few of the nearest rows pass makes a long search. A key that follows places
-     * does not, and no statistic tells which it is, so the search's own record decides. Returns the
-     * rows that must search on.
+     * does not, and no statistic tells which it is, so the search's own record decides. Returns
+     * whether these rows have been joined.
      */
-    private int[] unlessKeysAreCheaper(int[] rows) {
+    private boolean turnsToKeys(int[] rows) {
       double bySearch = rows.length * (double) plan.count() / selectivity;
       double byKeys = plan.sideRows() * (SCAN_COST + PAIR_COST * rows.length * selectivity);
-      if (hasTriedKeys
-          || rows.length == 0
-          || plan.bounded()
-          || order.equalities.equals(Expr.TRUE)
-          || !task.context.takesFastPath(byKeys < bySearch)) {
-        return rows;
+      if (!mayTurnToKeys() || !task.context.takesFastPath(byKeys < bySearch)) {
+        return false;
       }
       hasTriedKeys = true;
       Batch joined = byRadius.searchByEqualities(batch.take(rows), (long) (bySearch / PAIR_COST));
       if (joined == null) {
-        return rows;
+        return false;
       }
       output.add(joined);
       joinedByKeys = rows.length;
       meter.count("nearest among equal keys", rows.length);
-      return new int[0];
+      return true;
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.geometry.Box;
@@ -83,8 +84,16 @@ public final class BatchIndex implements GeometryIndex {
     indexed = new IndexedShape[expansion.reach() == Reach.INTERSECTION ? 0 : boxes.length];
     bulges = new double[indexed.length];
     onSphere = new GeodesicShape[expansion.needsGeometry() ? boxes.length : 0];
+    DoubleVector x = stored != null && stored.segment.onlyPoints() ? stored.ordinates(0) : null;
+    DoubleVector y = x == null ? null : stored.ordinates(1);
     for (int row = 0; row < boxes.length; row++) {
-      boxes[row] = distance != null && distance.isNull(row) ? Box.EMPTY : measure(row);
+      if (distance != null && distance.isNull(row)) {
+        boxes[row] = Box.EMPTY;
+      } else if (x != null) {
+        boxes[row] = new Box(x.values()[row], y.values()[row], x.values()[row], y.values()[row]);
+      } else {
+        boxes[row] = measure(row);
+      }
       double by = distance == null || distance.isNull(row) ? 0 : (Double) distance.get(row);
       double bulge = 0;
       if (expansion.needsGeometry() && !boxes[row].isEmpty()) {

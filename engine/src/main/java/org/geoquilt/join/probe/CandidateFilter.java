@@ -38,6 +38,8 @@ final class CandidateFilter {
   private final PairList trueHits = new PairList();
   private final PairList candidates = new PairList();
   private final IntArrayList found = new IntArrayList();
+  private int boxedRow = -1;
+  private Box rowBox;
 
   CandidateFilter(Refinement refinement, Probes probes, SideIndex side) {
     this.refinement = refinement;
@@ -50,7 +52,7 @@ final class CandidateFilter {
     PreparedShape probeShape = rowShape == null ? null : probeIndex.shape(probe);
     PairList list = candidates;
     Box probeReach = reachOfBox(probeIndex, probe);
-    Box box = probeReach == null ? null : side.geometries().box(row);
+    Box box = probeReach == null ? null : sideBox(row);
     if (box != null && !box.hasNaN()) {
       list = !box.isEmpty() && probeReach.intersects(box) ? trueHits : null;
     } else if (probeShape != null && refinement.needsIntersection()) {
@@ -71,6 +73,15 @@ final class CandidateFilter {
       list.add(probe, row);
     }
     return trueHits.equals(list);
+  }
+
+  /** A row of the side meets all its probes in turn. */
+  private Box sideBox(int row) {
+    if (row != boxedRow) {
+      boxedRow = row;
+      rowBox = side.geometries().box(row);
+    }
+    return rowBox;
   }
 
   /** Returns what a box must meet to overlap a row's, or null if that does not settle the pair. */

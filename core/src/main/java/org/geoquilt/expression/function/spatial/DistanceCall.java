@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.MeasurableShapes;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -101,9 +103,9 @@ public final class DistanceCall extends Evaluator {
   /** Between columns of points, or one and a constant. Null for any others. */
   private double[] ofPoints(Vector first, Vector second) {
     Metric metric = function.metric();
-    PointColumn points = PointColumn.of(constantIsFirst ? second : first);
+    PointColumn points = pointsOf(constantIsFirst ? second : first);
     PointColumn others =
-        points == null || constant != null || constantIsFirst ? null : PointColumn.of(second);
+        points == null || constant != null || constantIsFirst ? null : pointsOf(second);
     if (points == null
         || (constant == null && others == null)
         || points.srid() != (constant == null ? others.srid() : constant.getSRID())
@@ -118,6 +120,16 @@ public final class DistanceCall extends Evaluator {
               : toConstant(points, row);
     }
     return distances;
+  }
+
+  /** Points that are objects already, as after a hash join, are worth copying into columns. */
+  private static PointColumn pointsOf(Vector shapes) {
+    Vector entries = shapes instanceof DictionaryVector(Vector few, _) ? few : shapes;
+    return entries instanceof ObjectVector
+            && shapes.size() > 0
+            && shapes.get(0) instanceof Point point
+        ? PointColumn.concat(List.of(shapes), point.getSRID())
+        : PointColumn.of(shapes);
   }
 
   private double toConstant(PointColumn points, int row) {
