@@ -1,6 +1,6 @@
-# The shards of an export still follow hidden places
+# The shards of an export followed hidden places
 
-`shards-follow-hidden-places` stays open. This page says why no small fix is sound, and what a new design of exports must do.
+This page says why no small fix of `shards-follow-hidden-places` was sound, and what a new design of exports had to do. [That design](exports-by-ranges.md) has since closed it.
 
 ## The problem
 

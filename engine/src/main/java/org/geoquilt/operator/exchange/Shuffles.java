@@ -86,6 +86,10 @@ record Shuffles(StageLauncher stages, ExchangeLimits limits) {
       return stages.atGateway(written);
     }
     MapOutputs files = moved.get();
+    if (inSmallRanges) {
+      // A worker with idle cores has written several files, and can sort as many ranges at once.
+      stages.limitAhead(2 * Math.max(hosts.size(), files.outputs().size()));
+    }
     int count = inSmallRanges ? limits.sortedRanges(files.size(), hosts.size()) : hosts.size();
     if (written.partitioning() instanceof Partitioning.Range range) {
       files = inRanges(files, range, count);

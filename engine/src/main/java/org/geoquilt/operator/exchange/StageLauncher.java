@@ -49,7 +49,9 @@ final class StageLauncher implements AutoCloseable {
   private final MemoryReservation inlineRows;
   private final IdentityHashMap<Plan, Plan> sharedValues = new IdentityHashMap<>();
 
-  /** A write, and the one by which its shuffle files are made again. */
+  private int mostAhead = Integer.MAX_VALUE;
+
+ /** A write, and the one by which its shuffle files are made again. */
   private record Writer(PlanFragment first, Exchange.Write lineage) {}
 
   StageLauncher(
@@ -63,18 +65,23 @@ final class StageLauncher implements AutoCloseable {
     this.inlineRows = context.memory().reserve("a shuffle");
   }
 
-  /** The rows of one fragment after another. Two for each worker start ahead of their turn. */
+  /** The rows of one fragment after another. Those on single workers start ahead of their turn. */
   BatchSource run(List<PlanFragment> relation) {
     Stage stage = new Stage("gather");
     return new Prefetcher<>(
             withSharedValues(relation),
-            2 * context.workers() + 2,
+            mostAhead,
             fragment -> start(fragment, stage))
         .map(
             batch -> {
               stage.addRows(batch.size());
               return batch;
             });
+  }
+
+  /** From now on, only so many fragments run at a time, since their rows wait here for their turn. */
+  void limitAhead(int fragments) {
+    mostAhead = fragments;
   }
 
   private BatchSource start(PlanFragment fragment, Stage stage) {
