@@ -19,7 +19,7 @@ A lost range is an ordinary task that runs again, so nothing new was needed for 
 **`query` reads one stream of column blocks, and cuts it into files by count.** That meets the first three [demands](order-of-shards.md) with no bounds to choose, and divides sorted and grouped results too.
 That page had rejected one stream because all rows pass one gateway. But they all reach one client anyway, and a gateway passes a block on for about 0.12 µs a row. The price is a temporary file, since the count is known only at the end.
 
-**Parquet is written by column,** a page for each block, on the library's Thrift structures. Its writer takes a row at a time. The files have statistics and checksums, but no longer page indexes. DuckDB, pyarrow, GDAL and parquet-java read them.
+**Parquet is written by column,** a page for each block, on the library's Thrift structures. Its writer takes a row at a time. The files have statistics and checksums, but no longer page indexes. DuckDB, pyarrow and parquet-java read them.
 
 **A shard of an ordered result is a range of the first table's ids** (`OrderRuns`), for clients on several machines. Every shard then scans all ids, but joins only its own rows. The bounds come from counts of ids in fixed buckets, and so not from the layout.
 
@@ -27,9 +27,27 @@ That page had rejected one stream because all rows pass one gateway. But they al
 
 ## Measured
 
-FIGURES
+Six workers with one thread and 1 GiB each ran on 16 cores of a machine whose load was 60 to 230. So the CPU of all processes says more than the time, and it still includes much compiling.
+The join has 4.1 million rows, and the builds took three turns each. Each other case ran once. `COPY TO` gave the same bytes in both builds.
 
-While eight workers in turn were killed or paused, 119 copies, saves and exports of a million rows ran four at a time. Each had the bytes of the calm run, and none failed.
+| | release 0.4, s | now | release 0.4, s of CPU | now |
+|---|--:|--:|--:|--:|
+| `COPY TO` of the join | 7.8, 7.4, 7.9 | 1.9, 2.5, 2.0 | 25, 21, 21 | 8.3, 13, 14 |
+| of a million polygons | 6.6 | 3.0 | 18 | 9.5 |
+| of 500,000 rows of 32 columns | 8.3 | 3.0 | 15 | 9.8 |
+| of 100 rows | 0.12 | 0.10 | 0.16 | 0.16 |
+| `query --files 6` of the join | 11.4, 10.7, 13.0 | 3.8, 4.5, 3.3 | 36, 37, 39 | 9.9, 16, 14 |
+| of the polygons | 8.8 | 4.7 | 29 | 13 |
+| of the wide rows | 10.4 | 5.0 | 35 | 14 |
+| of 100 rows | 4.0 | 1.3 | 6.8 | 3.3 |
+| `SELECT` of the join, by psql | 5.5 | 5.2 | 8.6 | 10 |
+| by JDBC | 5.6 | 5.3 | 10 | 9.2 |
+| by psycopg without its C module | 66 | 52 | 76 | 61 |
+| by ADBC, which uses a binary `COPY` | 6.6 | 3.1 | 16 | 12 |
+
+So the join's exports are three to four times as fast here, where six and seven were the aims. A plain `SELECT` gained nothing that shows: psql and JDBC spend as much CPU as the gateway, and take turns with it.
+
+While a worker was killed or paused eight times, 119 copies, saves and exports of a million rows ran four at a time. Each had the bytes of the calm run, and none failed.
 
 ## Each stage's CPU for a row
 

@@ -2,7 +2,7 @@
 
 **Problem.** `CREATE TABLE AS` and `INSERT ... SELECT` must number their rows in [the order of loading](row-order.md), so that no number tells a place. Release 0.4 shuffled and sorted the whole rows for that.
 Each writer then had rows from all over the map, sorted them back by place, and sent a share to every replica in the cluster.
-In a profile of `save_a_join`, the sort took 13% of the workers' CPU, the two shuffles about as much, and assembling the replicas 26%.
+In a profile of `save_a_join`, the sort took 13% of the workers' CPU, the join and the two shuffles 8%, and assembling the replicas 26%.
 
 ## Options
 
@@ -18,7 +18,17 @@ If the file is lost, the statement runs again without that worker, as it does fo
 
 ## Measured
 
-FIGURES
+Six workers with one thread and 1 GiB each ran on 16 cores of a machine whose load was 60 to 230. So the CPU of all processes says more than the time, and it still includes much compiling.
+The join has 4.1 million rows, and the builds took three turns each. Each other case ran once.
+
+| | release 0.4, s | now | release 0.4, s of CPU | now |
+|---|--:|--:|--:|--:|
+| `save_a_join` | 6.3, 6.4, 6.8 | 2.9, 3.7, 3.1 | 28, 28, 30 | 10, 16, 15 |
+| a million polygons | 8.5 | 5.4 | 32 | 14 |
+| 500,000 rows of 32 columns | 6.8 | 3.2 | 40 | 10 |
+| 100 rows | 0.18 | 0.17 | 0.25 | 0.32 |
+
+That is about twice as fast, where four times was the aim. After more runs, and at a load of 50, the join took 1.8 s and 8.3 s of CPU, against 5.4 and 19 for release 0.4.
 
 ## Each stage's CPU for a row
 

@@ -51,7 +51,7 @@ final class StageLauncher implements AutoCloseable {
 
   private int mostAhead = Integer.MAX_VALUE;
 
- /** A write, and the one by which its shuffle files are made again. */
+  /** A write, and the one by which its shuffle files are made again. */
   private record Writer(PlanFragment first, Exchange.Write lineage) {}
 
   StageLauncher(
@@ -69,9 +69,7 @@ final class StageLauncher implements AutoCloseable {
   BatchSource run(List<PlanFragment> relation) {
     Stage stage = new Stage("gather");
     return new Prefetcher<>(
-            withSharedValues(relation),
-            mostAhead,
-            fragment -> start(fragment, stage))
+            withSharedValues(relation), mostAhead, fragment -> start(fragment, stage))
         .map(
             batch -> {
               stage.addRows(batch.size());
@@ -79,7 +77,9 @@ final class StageLauncher implements AutoCloseable {
             });
   }
 
-  /** From now on, only so many fragments run at a time, since their rows wait here for their turn. */
+  /**
+   * From now on, only so many fragments run at a time, since their rows wait here for their turn.
+   */
   void limitAhead(int fragments) {
     mostAhead = fragments;
   }
