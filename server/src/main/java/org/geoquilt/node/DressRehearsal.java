@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.warmup.CompilerPriority;
 import org.geoquilt.cluster.warmup.IdleCores;
 import org.geoquilt.cluster.warmup.PracticeConnection;
 import org.geoquilt.cluster.warmup.PracticeWorkload;
@@ -117,6 +118,7 @@ public final class DressRehearsal {
           () -> awaitIdleCores(checkpoint));
       // Users would otherwise wait for the full collection that frees the miniature cluster.
       System.gc();
+      CompilerPriority.lowerOnSmallNode();
       LOG.info("warmed up in {} ms", Duration.ofNanos(System.nanoTime() - began).toMillis());
     } catch (CancellationException e) {
       LOG.info("stopped rehearsing: {}", e.getMessage());
