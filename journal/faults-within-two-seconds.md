@@ -60,7 +60,12 @@ In the last, the load average was 60 to 185, and the cluster without any fault h
 | a slow or hung disk of a worker, the leader or the committer | | | 0.5 at most |
 | monster join; export | | | 0.8; 1.2 |
 | queries at three times capacity | | | **6.8** |
-| restarts of the workers in turn | | | 1.2 |
+| restarts in turn: workers; coordinators; gateways | | | 1.2; 0.7; 3.0 |
+| worker rebuilt; growth | | | **2.1**; 0.8 |
+| restart of everything | 8.2 | 12.8 | 15.9 |
+| two coordinators killed, one for 30 s | | | 36.4 |
+
+No run broke a promise; the last had 56,917 requests. The script still fails, since three of its waits are over 5 s.
 
 Five returns of a node or zone also had waits of **3.2 to 4.5 s**, and stayed slow for about a minute. All the bold figures were taken on cores that were over 90% busy, and their cause is not proven. They need a run on quiet cores.
 One was tried on a quiet machine, where a command that the script runs inside a node's network failed for both builds.
