@@ -96,14 +96,32 @@ final class Postings {
 
   /** Returns the span's first position whose key is at least this, or else its end. */
   int firstFrom(int span, long key) {
-    int place = Arrays.binarySearch(keys[span], key);
+    int place = search(keys[span], key);
     return positionOf(span, place < 0 ? ~place : place);
   }
 
   /** Returns the span's first position whose key is greater than this, or else its end. */
   int firstAfter(int span, long key) {
-    int place = Arrays.binarySearch(keys[span], key);
+    int place = search(keys[span], key);
     return positionOf(span, place < 0 ? ~place : place + 1);
+  }
+
+  /**
+   * Answers as a binary search does. Distinct integers lie at least 1 apart, so it gallops down from
+   * the place that the key has if none is missing, and misses the cache less often.
+   */
+  private static int search(long[] sorted, long key) {
+    if (key < sorted[0]) {
+      return ~0;
+    }
+    long distance = key - sorted[0];
+    int end = distance < 0 || distance >= sorted.length ? sorted.length : (int) distance + 1;
+    int from = end - 1;
+    for (int step = 1; sorted[from] > key; step *= 2) {
+      end = from;
+      from = Math.max(0, from - step);
+    }
+    return Arrays.binarySearch(sorted, from, end, key);
   }
 
   private int positionOf(int span, int place) {

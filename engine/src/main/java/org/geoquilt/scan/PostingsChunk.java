@@ -15,8 +15,8 @@ import org.geoquilt.storage.Segment;
  * Work is counted in words of 64 rows. For one thread.
  */
 final class PostingsChunk {
-  /** The unit of building and of eviction. Sorting it takes about 2 ms. */
-  static final int BLOCKS = 64;
+  /** The unit of building and of eviction. Sorting it takes about 8 ms. */
+  static final int BLOCKS = 256;
 
   /**
    * Postings are built after so many scans of its chunk, plus up to {@link #SCANS_OF_SPREAD} more.

@@ -46,6 +46,15 @@ final class MatchSlots {
     return complete;
   }
 
+  /** Returns the most lists that any index has in the open block. */
+  int mostLists() {
+    int most = 0;
+    for (JoinIndexBlock block : blocks) {
+      most = Math.max(most, block.lists());
+    }
+    return most;
+  }
+
   /** Whether opening the block would build and read nothing. */
   boolean isOnHeap(int block) {
     for (JoinIndex.Lookup index : indexes) {

@@ -18,6 +18,9 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   /** So few rows of a block are quicker to join one by one, together with those of other blocks. */
   private static final int FEW_ROWS = 24;
 
+  /** Where a block has more lists for each wanted row, hardly two of those share a slot. */
+  private static final int LISTS_A_ROW = 2;
+
   /**
    * What the joins tell of a segment's points.
    *
@@ -123,7 +126,10 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     for (int i = 0; i < count; i++) {
       rows[at + i] = first + offsets[i];
     }
-    if (!isIndexed || !context.takesFastPath(count > FEW_ROWS) || !matchSlots.open(block, count)) {
+    if (!isIndexed
+        || !context.takesFastPath(count > FEW_ROWS)
+        || !matchSlots.open(block, count)
+        || !context.takesFastPath(LISTS_A_ROW * count > matchSlots.mostLists())) {
       System.arraycopy(rows, at, buffers.probes.grown(count), firstSlot, count);
       for (int i = 0; i < count; i++) {
         slots[at + i] = firstSlot + i;

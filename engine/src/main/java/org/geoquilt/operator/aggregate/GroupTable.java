@@ -1,5 +1,8 @@
 package org.geoquilt.operator.aggregate;
 
+import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.geoquilt.data.vector.DictionaryVector;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
@@ -14,6 +17,8 @@ import org.geoquilt.operator.key.RowCoder;
  * value.
  */
 public final class GroupTable {
+  private static final int LEAST_ROWS_AN_ENTRY = 2;
+
   private final GroupingSpec grouping;
   private final RowCoder keys;
   private final Representatives shown;
@@ -33,6 +38,12 @@ public final class GroupTable {
 
   void addRows(WeightedRows given, List<Integer> keyColumns) {
     Batch keyValues = given.rows().select(keyColumns);
+    int[] byEntries = groupsByEntries(keyValues);
+    if (byEntries != null) {
+      values.makeRoom(size());
+      values.add(given, GroupRuns.of(byEntries));
+      return;
+    }
     int[] runStarts = GroupRuns.startsIn(keyValues);
     int[] groups = groupsOf(runStarts == null ? keyValues : keyValues.take(runStarts));
     values.makeRoom(size());
@@ -42,6 +53,48 @@ public final class GroupTable {
             ? GroupRuns.of(groups)
             : new GroupRuns(
                 Ints.concat(runStarts, new int[] {keyValues.size()}), groups, groups.length));
+  }
+
+  /**
+   * If all keys point alike into few entries, as those of a join's side do, it looks each entry up
+   * once and returns the rows' groups. Otherwise it returns null.
+   */
+  @SuppressWarnings("ReferenceEquality") // The same array, not merely an equal one.
+  private int[] groupsByEntries(Batch keyValues) {
+    List<Vector> entries = new ArrayList<>();
+    int[] ids = null;
+    for (Vector key : keyValues.columns()) {
+      if (!(key instanceof DictionaryVector(Vector dictionary, int[] own))
+          || (ids != null && (own != ids || dictionary.size() != entries.getFirst().size()))
+          || dictionary.size() > own.length / LEAST_ROWS_AN_ENTRY) {
+        return null;
+      }
+      entries.add(dictionary);
+      ids = own;
+    }
+    if (entries.size() < 2) {
+      return null;
+    }
+    // An entry that no row uses must make no group. The id of NULL has the first place.
+    int[] groupOfId = new int[entries.getFirst().size() + 1];
+    for (int id : ids) {
+      groupOfId[id + 1] = 1;
+    }
+    IntArrayList used = new IntArrayList();
+    for (int id = -1; id + 1 < groupOfId.length; id++) {
+      if (groupOfId[id + 1] != 0) {
+        used.add(id);
+      }
+    }
+    int[] found = groupsOf(new Batch(groupOfId.length - 1, entries).take(used.toIntArray()));
+    for (int i = 0; i < found.length; i++) {
+      groupOfId[used.getInt(i) + 1] = found[i];
+    }
+    int[] groups = new int[ids.length];
+    for (int row = 0; row < groups.length; row++) {
+      groups[row] = groupOfId[ids[row] + 1];
+    }
+    return groups;
   }
 
   public void addStates(Batch states) {
