@@ -1,6 +1,6 @@
 # Rollups: totals by class and by the value of the filtered column
 
-[A later change](worker-under-peak.md) made a rollup for each chunk of a segment, and removed the limit of 8,192 deleted rows.
+[Rollups by large segments](#rollups-by-large-segments) is the present design. [A later change](worker-under-peak.md) made a rollup for each chunk of a segment, and removed the limit of 8,192 deleted rows.
 [Another](points-to-totals.md) gave them to chains, and made their price the rows that scans aggregate.
 
 Part of [a worker within a few times of its roofline](worker-roofline.md). The figures are ms of a task's own thread for Atlas at 0.0025, measured as in
@@ -57,3 +57,40 @@ and segments with more than 8,192 deleted rows.
 **The held-out joins had 2.9 on a quiet machine, before rollups.** The starved warm-up left compiling and building in the timed runs, but one loss was real: `district_totals` took 23 to 31 ms, where it had taken 1 to 2.
 Its text, which was read to find the cause, has no filter of the points and five filters of its side. So it qualified for five rollups, though its blocks' kept totals already served it.
 Such a join now gets none. That change was not timed. The price of a rollup is still a number of scans, whatever they cost, and should become their work, as it is for ordered copies.
+
+## Rollups by large segments
+
+This replaces the cubes above, their classes and their builder.
+
+**Problem.** On 400 machines `exposed_parcels`, `recolonisation`, `reburns` and `burned_reserves` took 73% of the mix's CPU, and were joined anew for each query. Their filter is on a side, and a rollup's key had that filter in it.
+The key also named every segment of every side, so a load of burns spoiled any rollup that joined burns. Profiles were flat: no method of those four had a fifth. `reburns` made 250,000 pairs at 20 ns each.
+
+| option | |
+|---|---|
+| Faster loops, and no state | On paper two to three times for `reburns`, and little for the others. It cannot be wrong about a snapshot |
+| Keeping each shape's subjoin list | The lists of parcels hold 10 to 50 burns each, and would still be filtered and expanded by every query. It leaves the points' half as it is |
+| A view at one version of the tables, plus what was added and removed since | It would cover borders too, but needs old versions on other workers, and is in effect a cache of results |
+| **Partial states for a chunk of one segment, with the varying filter's columns or the filtered shape as further keys** | Built |
+
+**The design** (`join/rollup`).
+
+- `RollupPlan` rewrites the task's partial aggregation. The scan's filter may become *dimensions*. One inner side may be the *pivot*: it loses its filter and its subjoin, and each of its shapes gets cells of its own. The pivot may lie behind a *bridge*, as burns lie behind parcels.
+  What reads only the pivot's outputs is left to the task, with the cell's count as a weight. So the rest of a chain runs for 500 live burns, and no longer for their parcels or pairs.
+- The ordinary operators build the cells, so any aggregate with a small state works, and `count(DISTINCT)`. Shapes may be scanned as well as points.
+- Each possible rewriting counts how often it recurs, and a task takes the first that recurs about as often as any. So `waterside` keeps its constant filter of reserves inside the cells.
+- **Loads.** Cells have only a side's *old* rows: those whose ids are at most the greatest in its large segments. The others are joined afresh, with `row id > X` in the plan. An id is the same in every segment and on every worker, so that divides giants and remote probes correctly.
+  Dividing by segments was my first plan. It counts a giant twice if one copy is in a kept segment and another is not.
+- **Borders.** Cells have only the probing shapes that lie within the worker's keys and [rims](rims.md), and the build may ask no other worker. The keys held are part of the rollup's key.
+- **Deletions.** A task looks whether each pivot shape is live, which also applies a policy on that table. Rows of the scanned chunk that differ from the build's go through the same joins, as a correction. It is negated for counts and sums of integers.
+  A `min` cannot forget a row, so that rollup is dropped, but only if the deleted row had any pair. A deletion in another side changes the key.
+- Slices of 32 consecutive tuples are also kept merged. General states cost several times more for a cell than the old arrays of longs did, and a range of three years now reads about 70 slices in place of 1,095.
+- A build counts nothing for `EXPLAIN ANALYZE`, since it reads hidden shapes. If it fails or grows too large, the task joins afresh.
+
+**What the tests found.** `RollupsUnderChangeTest` compares with the plain path while loads, deletions, policies, rims and segments change. At seed 22 it found that a subjoin which the gateway had broadcast brought the old rows into the join with the new ones. Since that mend, 600 seeds agree.
+
+**Wrong guesses.**
+
+- That the kept part would be the cost. At first it was, because a list grew one element at a time, and `reburns` took 20 ms on three shares in place of 3.
+- That small segments of points are cheap to join afresh. Their runtime filter ran the whole subjoin, to save reading a few blocks. Up to 32,768 points now only reduce the side.
+- That a rollup could stay valid while a rim has lost some keys. A load with lower ids may commit there later.
+
