@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
@@ -96,6 +97,9 @@ public final class RollupReader implements AutoCloseable {
    * @param generation grows with the number of those that are deleted
    */
   private record Key(HashCode plan, IntList rows, List<Object> joined, int generation) {}
+
+  /** Names the place of a chunk's latest {@link Key}, among the rollups of some tables. */
+  private record Latest(HashCode plan, IntList rows, List<Long> tables, KeyRanges ranges) {}
 
   private final JoinContext task;
   private final TaskContext context;
@@ -249,7 +253,7 @@ public final class RollupReader implements AutoCloseable {
       int work = history.scanning.get() > 0 ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
       if (rowsBuilt < MOST_ROWS_A_TASK) {
         account.pay(
-            work, PASSES_A_BUILD * pass, () -> build(segment, rows, deleted), Rollup::heapBytes);
+            work, PASSES_A_BUILD * pass, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
       } else {
         account.charge(work);
       }
@@ -272,7 +276,7 @@ public final class RollupReader implements AutoCloseable {
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */
-  private Rollup build(Segment segment, RowRanges rows, int[] deleted) {
+  private Rollup build(Segment segment, Key key, RowRanges rows, int[] deleted) {
     rowsBuilt += rows.rows();
     Rollup built =
         unlessItFails(
@@ -283,8 +287,27 @@ public final class RollupReader implements AutoCloseable {
       history.tooLarge++;
     } else {
       history.built++;
+      supersede(segment, key);
     }
     return built;
+  }
+
+  /**
+   * Drops the chunk's rollup with earlier segments of the sides. The cache would prefer it to the
+   * new one for long, since it has been used more often.
+   */
+  private void supersede(Segment segment, Key key) {
+    List<Long> tables =
+        plan.chain.edges().stream().map(edge -> JoinChain.sideOf(edge).scan().table()).toList();
+    Latest latest =
+        new Latest(
+            key.plan, key.rows, tables, segment.onlyPoints() ? KeyRanges.ALL : context.ranges());
+    DerivedDataCache cache = context.memory().cache();
+    Key earlier = cache.valueIfPresent(segment, latest, Key.class);
+    if (earlier != null && !earlier.equals(key)) {
+      new Amortized<>(context, segment, earlier, Rollup.class).discard();
+    }
+    cache.put(segment, latest, key, 0);
   }
 
   private <T> T unlessItFails(Supplier<T> work, T ifTooLarge) {
