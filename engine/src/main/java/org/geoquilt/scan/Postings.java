@@ -107,8 +107,8 @@ final class Postings {
   }
 
   /**
-   * Answers as a binary search does. Distinct integers lie at least 1 apart, so it gallops down from
-   * the place that the key has if none is missing, and misses the cache less often.
+   * Answers as a binary search does. Distinct integers lie at least 1 apart, so it gallops down
+   * from the place that the key has if none is missing, and misses the cache less often.
    */
   private static int search(long[] sorted, long key) {
     if (key < sorted[0]) {

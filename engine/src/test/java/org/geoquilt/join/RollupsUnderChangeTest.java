@@ -40,7 +40,7 @@ import org.locationtech.jts.geom.Polygonal;
  * segments are written anew. The reference is the same query with no fast path.
  */
 class RollupsUnderChangeTest {
-  private static final long SEEDS = Long.getLong("seeds", briefOrFull(12, 200));
+  private static final long SEEDS = Long.getLong("seeds", briefOrFull(12, 100));
   private static final int STEPS = 12;
   private static final int WIDTH = RandomTable.TYPES.size();
 

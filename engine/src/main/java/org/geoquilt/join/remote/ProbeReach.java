@@ -8,6 +8,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.BatchIndex;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.SegmentIndex;
@@ -18,7 +19,7 @@ import org.geoquilt.storage.Segment;
  *
  * @param extent holds all rows of the side that is probed
  */
-record ProbeReach(BatchIndex probes, Box extent) {
+record ProbeReach(BatchIndex probes, Box extent, DerivedDataCache cache) {
   /** Cells this much finer than a probe ask for little that it does not touch. */
   private static final int DETAIL = 1;
 
@@ -63,16 +64,11 @@ record ProbeReach(BatchIndex probes, Box extent) {
   private KeyRanges ofGiant(int probe) {
     int row = probes.stored.rows[probe];
     Box box = probes.reach(probe);
-    return probes
-        .stored
-        .table
-        .derived(segment())
-        .cache()
-        .value(
-            segment(),
-            new GiantKeys(row, box.intersection(extent)),
-            () -> ofGiant(row, box),
-            keys -> 2L * Long.BYTES * keys.size());
+    return cache.value(
+        segment(),
+        new GiantKeys(row, box.intersection(extent)),
+        () -> ofGiant(row, box),
+        keys -> 2L * Long.BYTES * keys.size());
   }
 
   /**
@@ -96,14 +92,12 @@ record ProbeReach(BatchIndex probes, Box extent) {
    * @param ofGiants whether only giants count
    */
   KeyRanges border(boolean ofGiants) {
-    DerivedData derived = probes.stored.table.derived(segment());
-    return derived
-        .cache()
-        .value(
-            segment(),
-            new Border(extent, ofGiants),
-            () -> findBorder(derived.shapesWithin(segment().coverage()), ofGiants),
-            keys -> 2L * Long.BYTES * keys.size());
+    DerivedData derived = new DerivedData(segment(), cache);
+    return cache.value(
+        segment(),
+        new Border(extent, ofGiants),
+        () -> findBorder(derived.shapesWithin(segment().coverage()), ofGiants),
+        keys -> 2L * Long.BYTES * keys.size());
   }
 
   private KeyRanges findBorder(long[] within, boolean ofGiants) {

@@ -62,7 +62,7 @@ public final class RemoteProber {
     this.search = search;
     extent = search.source.extent();
     probes = search.probes;
-    reach = new ProbeReach(probes, extent);
+    reach = new ProbeReach(probes, extent, tasks.cache());
   }
 
   /** All the pairs of the search's probes, from here and from elsewhere. */

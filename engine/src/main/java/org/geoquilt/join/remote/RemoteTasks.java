@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.RemoteProbe;
 
 /** The remote probes of one operator that have been sent and whose responses are still open. */
@@ -20,6 +21,10 @@ public final class RemoteTasks implements AutoCloseable {
   /** The ranges, divided so that one worker can answer for each. */
   List<KeyRanges> divide(KeyRanges ranges) {
     return context.divide(ranges);
+  }
+
+  DerivedDataCache cache() {
+    return context.memory().cache();
   }
 
   void wantInRim(long table, Supplier<KeyRanges> keys) {

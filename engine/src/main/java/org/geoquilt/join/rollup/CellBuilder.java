@@ -37,12 +37,18 @@ final class CellBuilder {
   /** A query waits for the build, so that ends after about a quarter of a second. */
   private static final long MOST_PAIRS = 1 << 24;
 
-  /** Says that the cells would save too little, or take too long. */
-  static final class TooLargeException extends RuntimeException {
+  private static final long FEW_PAIRS = 1 << 12;
+
+  /** Ends a build. */
+  private static final class GivenUpException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    TooLargeException() {
+    /** What stands for the rollup in the cache. */
+    final transient Rollup verdict;
+
+    GivenUpException(Rollup verdict) {
       super(null, null, false, false);
+      this.verdict = verdict;
     }
   }
 
@@ -51,6 +57,7 @@ final class CellBuilder {
   private final RollupReader.Joiner joiner;
   private final JoinContext local;
   private final List<Type> types;
+  private long pairs;
 
   CellBuilder(
       RollupPlan plan, JoinedSegments joined, RollupReader.Joiner joiner, JoinContext task) {
@@ -61,13 +68,27 @@ final class CellBuilder {
     types = plan.cellGrouping().stateTypes();
   }
 
+  /** Returns how many pairs it has aggregated so far. */
+  long pairs() {
+    return pairs;
+  }
+
+  /** Returns the rollup of some rows of one segment, or what stands for one that was given up. */
+  Rollup rollup(Segment segment, RowRanges rows, int[] deleted) {
+    try {
+      return new Rollup(new Cells(plan, aggregate(segment, rows, false)), deleted);
+    } catch (GivenUpException given) {
+      return given.verdict;
+    }
+  }
+
   /**
    * Returns the states of some rows of one segment, with the positions of the pivot's shapes. It
    * fails if an expression does, which may be for a row that no query needs.
    *
    * @param evenIfDeleted whether all the rows count that the policy shows
    */
-  Batch aggregate(Segment segment, RowRanges rows, boolean evenIfDeleted) {
+  private Batch aggregate(Segment segment, RowRanges rows, boolean evenIfDeleted) {
     JoinedSegments.Term term =
         joined.ofCells(
             local,
@@ -94,7 +115,7 @@ final class CellBuilder {
         cells += batch.size();
         bytes += HeapSize.of(batches.getLast());
         if (cells > FREE_CELLS + rows.rows() / ROWS_A_CELL || bytes > MOST_BYTES) {
-          throw new TooLargeException();
+          throw new GivenUpException(Rollup.TOO_LARGE);
         }
         memory.resize(3 * bytes);
       }
@@ -103,16 +124,16 @@ final class CellBuilder {
     }
   }
 
-  private static WeightedRows.Source bounded(WeightedRows.Source source) {
+  /** Only tests give up early, so that small tables have smaller chunks too. */
+  private WeightedRows.Source bounded(WeightedRows.Source source) {
+    long limit = pairs + (local.context.takesFastPath(false) ? FEW_PAIRS : MOST_PAIRS);
     return new WeightedRows.Source() {
-      private long pairs;
-
       @Override
       public WeightedRows next() {
         WeightedRows rows = source.next();
         pairs += rows == null ? 0 : rows.rows().size();
-        if (pairs > MOST_PAIRS) {
-          throw new TooLargeException();
+        if (pairs > limit) {
+          throw new GivenUpException(Rollup.TOO_SLOW);
         }
         return rows;
       }
@@ -155,18 +176,17 @@ final class CellBuilder {
    * null if the calls cannot forget a row that they have seen.
    */
   Cells correction(Segment segment, RowRanges restored, RowRanges removed) {
-    List<Batch> parts = new ArrayList<>();
-    if (!removed.isEmpty()) {
-      Batch lost = aggregate(segment, removed, true);
+    try {
+      Batch none = Batch.concat(types, List.of());
+      Batch lost = removed.isEmpty() ? none : aggregate(segment, removed, true);
       if (lost.size() > 0 && !plan.canSubtract()) {
         return null;
       }
-      parts.add(lost.size() == 0 ? lost : negated(lost));
+      Batch gained = restored.isEmpty() ? none : aggregate(segment, restored, true);
+      return new Cells(plan, Batch.concat(types, List.of(negated(lost), gained)));
+    } catch (GivenUpException _) {
+      return null;
     }
-    if (!restored.isEmpty()) {
-      parts.add(aggregate(segment, restored, true));
-    }
-    return new Cells(plan, Batch.concat(types, parts));
   }
 
   /** The states are counts, and sums with their carries. */
@@ -178,7 +198,8 @@ final class CellBuilder {
         values[row] =
             switch (states.column(column).get(row)) {
               case null -> null;
-              case Long number when number == Long.MIN_VALUE -> throw new TooLargeException();
+              case Long number when number == Long.MIN_VALUE ->
+                  throw new GivenUpException(Rollup.TOO_LARGE);
               case Long number -> -number;
               case Object carry -> ((BigDecimal) carry).negate();
             };

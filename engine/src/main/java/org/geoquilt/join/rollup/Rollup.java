@@ -15,6 +15,9 @@ final class Rollup {
   /** Stands in the cache for a rollup that would save too little. */
   static final Rollup TOO_LARGE = new Rollup(null, new int[0]);
 
+  /** Stands for one whose rows have too many pairs to be built at once. */
+  static final Rollup TOO_SLOW = new Rollup(null, new int[0]);
+
   /** A chunk gets a new rollup each time that it has lost so many more rows. */
   static final int DELETIONS_A_ROLLUP = 1 << 12;
 
@@ -33,6 +36,10 @@ final class Rollup {
   Rollup(Cells cells, int[] deleted) {
     this.cells = cells;
     this.deleted = deleted;
+  }
+
+  boolean hasCells() {
+    return cells != null;
   }
 
   /** Returns cells that add up to the chunk's with these deleted rows, or null if it cannot. */

@@ -1,6 +1,5 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
@@ -15,7 +14,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
@@ -28,6 +29,7 @@ import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.star.PackedTuples;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.PartialAggregate;
@@ -67,8 +69,10 @@ public final class RollupReader implements AutoCloseable {
   /** The unit in which work is paid, in aggregated rows. */
   private static final int ROWS_A_UNIT = 64;
 
-  /** A task builds no more rollups once it has read so many rows for them. */
-  private static final int MOST_ROWS_A_TASK = 3 * CHUNK_ROWS;
+  /** A task builds no more rollups once it has read so many rows and pairs for them. */
+  private static final int MOST_WORK_A_TASK = 6 * CHUNK_ROWS;
+
+  private static final int PIECES_A_CHUNK = 8;
 
   /** Runs the joins below a grouping, without rollups. */
   public interface Joiner {
@@ -114,11 +118,11 @@ public final class RollupReader implements AutoCloseable {
 
   private final List<List<KeptTotals.Selection>> chunks = new ArrayList<>();
 
-  /** By segment, the rows that rollups have, and the accounts of the chunks that have none yet. */
+  /** By segment, the rows that rollups have, and the accounts of the other chunks by first row. */
   private final Map<Segment, RowRanges> keptRows = new HashMap<>();
 
-  private final Map<Segment, Map<Integer, Amortized<Rollup>>> accounts = new HashMap<>();
-  private int rowsBuilt;
+  private final Map<Segment, NavigableMap<Integer, Amortized<Rollup>>> accounts = new HashMap<>();
+  private int builtRows;
   private KeptTotals totals;
 
   private RollupReader(RollupPlan plan, History history, JoinContext task, Joiner joiner) {
@@ -223,25 +227,35 @@ public final class RollupReader implements AutoCloseable {
       RowRanges all = new RowRanges();
       all.add(0, segment.rows());
       // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
-      read(scan, 0, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges));
+      Rollup _ =
+          read(scan, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges));
       return;
     }
-    RowRanges atHome = scan.atHomeUnfiltered(context.ranges());
-    BitSet some = atHome.groups(chunkRows);
+    readChunks(scan, scan.atHomeUnfiltered(context.ranges()), chunkRows);
+  }
+
+  /** A chunk of points under very many shapes is read in smaller ones. */
+  private void readChunks(SegmentScan scan, RowRanges all, int size) {
+    BitSet some = all.groups(size);
     for (int chunk = some.nextSetBit(0); chunk >= 0; chunk = some.nextSetBit(chunk + 1)) {
       BitSet only = new BitSet();
       only.set(chunk);
-      RowRanges rows = atHome.within(only, chunkRows);
+      RowRanges rows = all.within(only, size);
       KeyRanges keys =
-          KeyRanges.of(segment.homeKey(rows.first()), segment.homeKey(rows.end() - 1) + 1);
-      read(scan, chunk, rows, joined.keyFor(keys));
+          KeyRanges.of(
+              scan.segment.homeKey(rows.first()), scan.segment.homeKey(rows.end() - 1) + 1);
+      Rollup rollup = read(scan, rows, joined.keyFor(keys));
+      if (Rollup.TOO_SLOW.equals(rollup) && size == chunkRows) {
+        readChunks(scan, rows, size / PIECES_A_CHUNK);
+      }
     }
   }
 
-  private void read(SegmentScan scan, int chunk, RowRanges rows, List<Object> joinedKey) {
+  /** Returns what the cache has for the rows, which may be null. */
+  private Rollup read(SegmentScan scan, RowRanges rows, List<Object> joinedKey) {
     Segment segment = scan.segment;
     if (scan.trulyDeleted.countIn(rows.first(), rows.end()) > (rows.end() - rows.first()) / 2) {
-      return;
+      return null;
     }
     int[] deleted = scan.trulyDeleted.among(rows);
     Key key =
@@ -251,9 +265,12 @@ public final class RollupReader implements AutoCloseable {
       int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
       // Tasks that overlap pay in advance, or many would begin to scan before any had paid.
       int work = history.scanning.get() > 0 ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
-      if (rowsBuilt < MOST_ROWS_A_TASK) {
+      if (builtRows + (builtRows == 0 ? 0 : builder.get().pairs()) < MOST_WORK_A_TASK) {
         account.pay(
-            work, PASSES_A_BUILD * pass, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
+            work,
+            PASSES_A_BUILD * pass,
+            () -> build(segment, key, rows, deleted),
+            Rollup::heapBytes);
       } else {
         account.charge(work);
       }
@@ -261,11 +278,11 @@ public final class RollupReader implements AutoCloseable {
     }
     Rollup rollup = account.get();
     if (rollup == null) {
-      accounts.computeIfAbsent(segment, _ -> new HashMap<>()).put(chunk, account);
-    } else if (!rollup.equals(Rollup.TOO_LARGE)) {
-      List<Cells> cells = unlessItFails(() -> rollup.with(deleted, segment, builder), null);
+      accounts.computeIfAbsent(segment, _ -> new TreeMap<>()).put(rows.first(), account);
+    } else if (rollup.hasCells()) {
+      List<Cells> cells = unlessItFails(() -> rollup.with(deleted, segment, builder));
       List<KeptTotals.Selection> selected =
-          cells == null ? null : unlessItFails(() -> select(cells), null);
+          cells == null ? null : unlessItFails(() -> select(cells));
       if (cells == null) {
         account.discard();
       } else if (selected != null) {
@@ -273,19 +290,16 @@ public final class RollupReader implements AutoCloseable {
         keptRows.computeIfAbsent(segment, _ -> new RowRanges()).addAll(rows);
       }
     }
+    return rollup;
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */
   private Rollup build(Segment segment, Key key, RowRanges rows, int[] deleted) {
-    rowsBuilt += rows.rows();
-    Rollup built =
-        unlessItFails(
-            () ->
-                new Rollup(new Cells(plan, builder.get().aggregate(segment, rows, false)), deleted),
-            Rollup.TOO_LARGE);
+    builtRows += rows.rows();
+    Rollup built = unlessItFails(() -> builder.get().rollup(segment, rows, deleted));
     if (built == null || built.equals(Rollup.TOO_LARGE)) {
       history.tooLarge++;
-    } else {
+    } else if (built.hasCells()) {
       history.built++;
       supersede(segment, key);
     }
@@ -310,11 +324,9 @@ public final class RollupReader implements AutoCloseable {
     cache.put(segment, latest, key, 0);
   }
 
-  private <T> T unlessItFails(Supplier<T> work, T ifTooLarge) {
+  private <T> T unlessItFails(Supplier<T> work) {
     try {
       return work.get();
-    } catch (CellBuilder.TooLargeException _) {
-      return ifTooLarge;
     } catch (SqlException _) {
       // If the query has been cancelled, this says so again.
       context.checkpoint();
@@ -373,10 +385,12 @@ public final class RollupReader implements AutoCloseable {
   /** Notes that some stored rows have been aggregated afresh. */
   public void charge(Vector rows) {
     if (rows instanceof StoredColumn stored && stored.size() > 0) {
-      Amortized<Rollup> account =
-          accounts.getOrDefault(stored.segment, Map.of()).get(stored.rows[0] / chunkRows);
-      if (account != null) {
-        account.charge(stored.size() / ROWS_A_UNIT);
+      Map.Entry<Integer, Amortized<Rollup>> account =
+          accounts
+              .getOrDefault(stored.segment, Collections.emptyNavigableMap())
+              .floorEntry(stored.rows[0]);
+      if (account != null && account.getKey() / chunkRows == stored.rows[0] / chunkRows) {
+        account.getValue().charge(stored.size() / ROWS_A_UNIT);
       }
     }
   }

@@ -3,7 +3,7 @@
  * matches share a <em>slot</em>, and the ordinary joins see one point of each slot. Each expression
  * is evaluated on the points alone or on the joined shapes alone, as far as it can be.
  *
- * <p>The groups come out the same whichever join indexes have been built, and if none
- * has. See journal/points-to-totals.md.
+ * <p>The groups come out the same whichever join indexes have been built, and if none has. See
+ * journal/points-to-totals.md.
  */
 package org.geoquilt.join.star;

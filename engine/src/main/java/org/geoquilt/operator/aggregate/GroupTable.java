@@ -1,12 +1,12 @@
 package org.geoquilt.operator.aggregate;
 
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.geoquilt.data.vector.DictionaryVector;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.key.Representatives;

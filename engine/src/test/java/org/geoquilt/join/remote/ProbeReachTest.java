@@ -2,6 +2,7 @@ package org.geoquilt.join.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,6 +18,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
@@ -68,6 +70,9 @@ class ProbeReachTest {
         new TestSegments(1, new SegmentSchema(types, 0), rows, ids, presences).covering(WEST);
     var probes = new StoredColumn(null, segment, 0, RowNumbers.range(0, shapes.length));
     var expansion = new EnvelopeExpansion(Reach.INTERSECTION, GeometrySummary.NONE);
-    return new ProbeReach(new BatchIndex(probes, null, expansion, true), EXTENT);
+    return new ProbeReach(
+        new BatchIndex(probes, null, expansion, true),
+        EXTENT,
+        new DerivedDataCache(1 << 20, 0, Duration.ZERO));
   }
 }
