@@ -20,6 +20,24 @@ Even with a cache of only two rounds, the rehearsal's first round ended after 17
 Of a start's remaining 3 to 4.5 s, the compilers take about half, the main thread 0.9 s, and TLS to ZooKeeper up to 0.9. Turning the profiles off (`-XX:-AOTReplayTraining`) did not shorten the start.
 The launcher's JVM that prints the options takes 0.4 s, and 0.6 s with the cache, so it does without.
 
+## Lukewarm methods
+
+With the cache's profiles, Atlas's mix on one core got 348 queries a second, against 392 without the cache. **Wrong guess:** that the rehearsal's profiles made worse code.
+JDK 25 treats a method that did not reach C2 in the training as lukewarm, and makes it wait 100 or 250 times as long before it is profiled. A training of 30 rounds leaves many such methods that real traffic calls all the time. Nodes now set both factors to 1.
+
+One worker on one core was started cold with scale 0.0025, and had eight clients for 80 s. Each row is one run at ea273109, on a machine with a load of 25 to 85, so only the counts are firm.
+
+| | queries a second, 10 to 20 s | 20 to 30 s | 60 to 70 s | 70 to 80 s | methods in C2's code |
+|---|--:|--:|--:|--:|--:|
+| no cache | 22 | 59 | 345 | 296 | 3,498 |
+| the cache without its profiles | 26 | 89 | 293 | 312 | 3,380 |
+| the cache | 28 | 102 | 347 | 389 | 3,405 |
+| **the cache, with both factors at 1** | 46 | 147 | 412 | 412 | 3,916 |
+| that, with huge pages | 31 | 109 | 359 | 332 | 3,964 |
+| no profiles, with huge pages | 36 | 124 | 333 | 380 | 3,376 |
+
+Huge pages showed nothing above the noise, and are not used. The training gets the same two options, so a JDK that lacks them has no cache, and its nodes still start.
+
 ## Who makes it
 
 Making it took 87 s and 131 s of CPU on two shared cores, and 42 s on a large quiet machine.

@@ -62,12 +62,31 @@ A rehearsal at the start shortens the load by a third. One during the load lengt
 The wide queries' 3 to 5 s were not profiled. The likely causes are what the first queries derive (rims, rollups and the indexes of subjoins), and the first minute's compiling of paths that only large segments take.
 **In both sets the queries were slower with the cache than without**, though on one worker they were faster. Perhaps its profiles, from small tables, make worse code. Time `-XX:-AOTReplayTraining` by turns before anything else.
 
+## The compiler gives way
+
+One worker on one core held three shares (scale 0.0075), as a mirror does in production. It got a third of Peak's queries, a thin feed and 20 corrections a second, and was 60% busy when warm.
+Each row is one run with the same traffic, on a heavily shared machine. Writes were checked, and answers were not. The first four rows follow a restart, whose made-up queries ran beside the rehearsal; the others follow a bulk load.
+
+| first minute | p99, s: `viewport` | other queries | feed | C2 in the first 15 s, s |
+|---|--:|--:|--:|--:|
+| allowed | 0.2 | 2 | 0.5 | |
+| ea273109 with the [delay factors](ahead-of-time-cache.md#lukewarm-methods) at 1, and 130 connections | 8.0 | 17.3 | 0.10 | 3.4 |
+| the same with 400 connections and huge pages | 1.6 | 24.5 | 0.53 | 3.1 |
+| [one build of a rollup](herds-of-scans.md) | 0.74 | 8.9 | 0.61 | 3.4 |
+| that, with C2 at nice 10 | 0.24 | 5.7 | 0.70 | 0.7 |
+| 444c2d7e, with up to 20 s of made-up queries in place of 8 | 0.17 | 6.0 | 0.18 | 2.7 |
+| e881632d, whose new rollups the made-up queries do build | 0.18 | 5.4 | 0.15 | 4.3 |
+| **that, with C2 at nice 10** | 0.10 | 0.93 | 0.27 | 2.9 |
+
+The hot loops are compiled by then, and 85% of the Java samples are in C2's code. But real traffic still brings about 7 s of compiling, and at equal priority that takes half the core just when the tasks need all of it.
+So a node of one or two processors lowers C2's priority when its rehearsal has ended (`CompilerPriority`). The runs above did that with `renice`. It cannot be undone without privileges, so on a core that is never idle, code that the rehearsal missed waits five times as long for C2.
+
 ## What it costs
 
 With the cache, a worker had used 55 s of CPU when its rehearsal ended. It kept no thread and about 44 MiB of heap, and its resident size had grown from 260 to 510 MB, most of which is heap that it would soon touch anyway.
 About half of that work is for the other kind of node. So nobody waits for it, and it takes only what is spare:
 
-- A round begins only when half a core, and an eighth of the allowed cores, is idle. The compilers count as load, so they catch up between rounds.
+- A round begins only when half of the allowed cores are idle. The compilers count as load, so they catch up between rounds.
 - It pauses for a second after each 50 ms of real queries, and ends after 10 s of them, or after five minutes.
 - A node that is started by hand rehearses at once. Under `up` it waits for large tables, and rehearses only if each worker and gateway has a processor. So small clusters, tests and two-core machines pay nothing.
 - A heap of under 1.25 GiB does not rehearse.
@@ -83,7 +102,7 @@ The miniature's nodes write about 30 lines to the real node's log, mostly under 
 ## What comes next
 
 - Let a worker plan each statement once and then replay the tasks, and give a gateway's miniature fewer workers. By the profile that would save about a third.
-- A load that follows the start at once still shares its time with the rehearsal. Its acknowledgement also still waits for the likely indexes and for up to 8 s of `LikelyQueries`, which derive rollups from the real rows.
+- A load that follows the start at once still shares its time with the rehearsal. Its acknowledgement also still waits for the likely indexes and for up to 20 s of `LikelyQueries`, which derive rollups from the real rows.
 - Coordinators do not rehearse, and nor does ZooKeeper's client. A feed without queries makes the rehearsal give way only through the idle cores.
 - Compiling without speculation (`PerMethodTrapLimit=0`) might keep more of the rehearsed code. It was not tried together with this.
 

@@ -18,4 +18,5 @@ A task looked for rollups only at its start, and paid only as it scanned. Long t
 | **ask again at each chunk, pay in advance, and let one task build** | built: `MissingRollups` and `Amortized` |
 
 A scan that aggregated over a tenth of its first chunk pays for all its other chunks at that rate. On reaching a chunk it builds the rollup if that is paid for, or waits without a core for the task that is building it.
-A scan that mostly filters never waits. The first version stopped charging after the advance, and so paid half as much as before when its first chunk was half deleted.
+A scan that mostly filters never waits. It cut that excess from 8.5 to 2.6 s, and the first minute's p99 from 24.5 to 8.9 s, in one run each. The [rollups that replaced these](rollups.md) kept the single build and the waiting, and pay in advance by counting the scans under way.
+The first version stopped charging after the advance, and so paid half as much as before when its first chunk was half deleted.

@@ -1,4 +1,4 @@
-# An overloaded region is relieved within seconds
+# When shards move off an overloaded region
 
 **Problem.** On 96 machines Peak collapsed from its first seconds. One group of mirrors was last in 90% of the slow queries and had no idle time, while the median worker was half idle.
 The [first move by measured work](measured-work.md) came after about 180 s, and did not end the collapse.
@@ -22,7 +22,7 @@ These are parts of a core, in 50 s of the first two minutes.
 |---|---|---|
 | utilisation | the tasks' CPU time | the time for which a core has a task, which is 1 whenever tasks always wait |
 | hot | above 1.1 times the mean, and 0.2 | above 1.15 times the mean, and 0.55 |
-| the delay | 90 s | 30 s if all of a set's replicas have over four tasks waiting for each core, and it has 1.5 times the mean; otherwise 90 s |
+| the delay | 90 s | for each set by itself: 45 s if all of a set's replicas have over four tasks waiting for each core, and it has 1.5 times the mean; otherwise 90 s |
 | a late or missing report | forgets all debts and traces | does so only the second time in a row |
 | the survey of 400 workers | every 10 s | every 4 s |
 | capacity | cores times speed | also times the CPU time that a task gets for each second on a core, within 2.5 of the median |
@@ -61,7 +61,21 @@ A kind's cost is now a geometric mean. By the old one, a single task of 500 ms t
 
 On the same aged cluster, 40 analysts got 75 answers a second and 200 offered got 37. Four gateways had admitted 128 wide queries, which all waited for 4 s on one group's three mirrors.
 A task's CPU time there was about the same in both runs, so the loss is **not explained**; the two runs were minutes apart, with merges between them. But a deep queue has chosen its mirrors by old news, holds old snapshots, draws hedges, and cannot be refused at the door.
-A gateway now closes one of its 32 places for each wide query whose task waited over 0.5 s for its first turn, down to eight, and opens one for each other. So an overload looks to the workers like 32 analysts.
+A gateway now closes one of its 64 places for each wide query whose task waited over 2 s for its first turn, down to eight, and opens one for each other.
+
+## The second run on 96 machines
+
+It had the first versions of these rules: a move after 30 s, 32 places, and a limit of 0.5 s. Peak did not collapse, but got 140 to 170 queries a second behind a queue of 3 s at the door. The mean utilisation was 0.55.
+
+| seen | cause | changed |
+|---|---|---|
+| Moves ran nearly all the time, on 81 of 96 workers, and made tasks dearer. | Some group was at 0.95 in every sample, but another one every 15 to 30 s. The time of being hot was counted for the cluster, and every region above 1.05 gave shards. | Each set has its own time, which falls twice as fast as it rises. Only such sets give, and then their takers. |
+| The takers were the next hot groups. | All three warmed up together, for a third of their time. | They use a seventh. |
+| Workers were half idle behind the queue. | With few places, all go at the pace of whichever group is slowest just then. With more, a group can fall behind and catch up. | The places and the limit above. **So the first version was a wrong guess** for a hot spot that wanders. |
+| A task of 8 ms of CPU was stalled for 37 to 50. | A query's age included its wait at the door, so every new task counted as overdue, and passed the older ones for its first 2 ms. | The age leaves that wait out. |
+| The compilers had 15 to 20% of every core in the first minute, and 3 to 5% in the fourth. | | [They give way](dress-rehearsal.md#the-compiler-gives-way). |
+
+The causes in the third and fourth rows are from reading. Why all mirrors of one group were dear for 10 to 20 s at a time was not found; rollups that a late load of burns outdates are the suspect.
 
 ## The heap
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
@@ -41,11 +42,17 @@ public final class MeasuredWork {
   private static final double TRACED_ROW_WEIGHT = 1e-3;
 
   private final Map<String, WorkProfile> profiles;
+  private final Set<String> hot;
   private final double medianCalibration;
   private final double medianYield;
 
-  /** There must be a profile of every worker that holds tiles. */
-  public MeasuredWork(Map<String, WorkProfile> profiles) {
+  /**
+   * There must be a profile of every worker that holds tiles.
+   *
+   * @param hot the workers that have been too busy for long. Any other's excess is taken to pass
+   */
+  public MeasuredWork(Map<String, WorkProfile> profiles, Set<String> hot) {
+    this.hot = Set.copyOf(hot);
     this.profiles = Map.copyOf(profiles);
     double[] calibrations =
         profiles.values().stream()
@@ -79,6 +86,11 @@ public final class MeasuredWork {
     return profile.cores()
         * speed(profile)
         * Math.clamp(yieldOf(profile) / medianYield, 1 / MOST_YIELD, MOST_YIELD);
+  }
+
+  /** Whether these mirrors should give shards away. A spare may be hot in place of one of them. */
+  boolean areHot(List<String> mirrors) {
+    return mirrors.stream().anyMatch(hot::contains);
   }
 
   /** Returns how many times the mean work a region can have before its tasks wait notably. */

@@ -78,6 +78,18 @@ public final class Placement {
    */
   private record Candidate(Layout layout, double cut, double greatestLoad) {}
 
+  /** The regions of some shards, and those among them whose loads count. */
+  private record Regions(GainLoss all, BitSet judged) {
+    Regions(GainLoss all) {
+      this(all, new BitSet());
+      judged.set(0, all.regions());
+    }
+
+    double greatestLoad() {
+      return judged.stream().mapToDouble(all::load).max().orElse(0);
+    }
+  }
+
   private final Layout current;
   private final MirrorGroups groups;
 
@@ -153,7 +165,7 @@ public final class Placement {
     double mostLoad = Math.clamp(work.headroom(), MOST_LOAD_BY_WORK, MOST_LOAD_WITH_HEADROOM);
     Candidate after =
         placement.amended(shards -> placement.byWork(shards, work, mostLoad), mostLoad);
-    if (after.greatestLoad > (1 - LEAST_RELIEF) * before) {
+    if (after.greatestLoad >= (1 - LEAST_RELIEF) * before) {
       return current;
     }
     Layout recorded = WorkWeights.recorded(after.layout, new MirrorGroups(after.layout, domains));
@@ -164,15 +176,22 @@ public final class Placement {
         : target;
   }
 
-  private GainLoss byWork(List<int[]> shards, MeasuredWork work, double mostLoad) {
+  private Regions byWork(List<int[]> shards, MeasuredWork work, double mostLoad) {
     List<List<String>> holders = holders(shards);
     double[] weights = sums(shards, tile -> WorkWeights.workOf(tiles.tiles().get(tile)));
     AffinityGraph coarse =
         graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
     int[] before = holders.stream().mapToInt(groups::holding).toArray();
     GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, before, work::capacity);
-    WorkLeveller.level(coarse, regions, sums(shards, tile -> storedByTile[tile]), mostLoad);
-    return regions;
+    BitSet givers = new BitSet();
+    IntStream.range(0, groups.size())
+        .filter(at -> work.areHot(groups.mirrors(at)))
+        .forEach(givers::set);
+    if (!givers.isEmpty()) {
+      WorkLeveller.level(
+          coarse, regions, sums(shards, tile -> storedByTile[tile]), mostLoad, givers);
+    }
+    return new Regions(regions, givers);
   }
 
   private static double[] sums(List<int[]> shards, IntToDoubleFunction ofTile) {
@@ -253,22 +272,23 @@ public final class Placement {
     return List.of(byGroup);
   }
 
-  private Candidate amended(Function<List<int[]>, GainLoss> mover, double mostLoad) {
+  private Candidate amended(Function<List<int[]>, Regions> mover, double mostLoad) {
     List<int[]> shards = cutter.lasting(tiles);
-    GainLoss regions = mover.apply(shards);
+    Regions regions = mover.apply(shards);
     for (int round = 0; round < MOST_HALVINGS && regions.greatestLoad() > mostLoad; round++) {
       List<int[]> finer = new ArrayList<>();
       for (int shard = 0; shard < shards.size(); shard++) {
-        boolean tooHeavy = regions.load(regions.regionOf(shard)) > mostLoad;
+        int region = regions.all.regionOf(shard);
+        boolean tooHeavy = regions.judged.get(region) && regions.all.load(region) > mostLoad;
         finer.addAll(tooHeavy ? cutter.cut(shards.get(shard), 2) : List.of(shards.get(shard)));
       }
       shards = finer;
       regions = mover.apply(shards);
     }
-    return candidate(shards, regions.assignment(), holders(shards), regions.greatestLoad());
+    return candidate(shards, regions.all.assignment(), holders(shards), regions.greatestLoad());
   }
 
-  private GainLoss moveWhole(List<int[]> shards) {
+  private Regions moveWhole(List<int[]> shards) {
     List<List<String>> holders = holders(shards);
     double[] weights = shards.stream().mapToDouble(graph::weight).toArray();
     AffinityGraph coarse =
@@ -284,7 +304,7 @@ public final class Placement {
         .filter(at -> weights[at] > HOT_DEARNESS * rows[at])
         .forEach(settled::set);
     regions.reinsert(MOST_LOAD_BY_SHARDS, settled);
-    return regions;
+    return new Regions(regions);
   }
 
   private List<int[]> singleTiles() {

@@ -65,19 +65,29 @@ final class WorkLeveller {
     movableRows = MOST_MOVED * rows;
   }
 
-  /** Tries to bring every region down to a multiple of the mean load. */
+  /**
+   * Tries to bring some regions down to a multiple of the mean load.
+   *
+   * @param givers those regions. Each that takes a shard is added, since it may have to pass one on
+   */
   static void level(
-      AffinityGraph shards, GainLoss placement, double[] rowsOfShard, double mostLoad) {
+      AffinityGraph shards,
+      GainLoss placement,
+      double[] rowsOfShard,
+      double mostLoad,
+      BitSet givers) {
     WorkLeveller leveller = new WorkLeveller(shards, placement, rowsOfShard);
     // Only the busiest region holds up a query, so this ends as soon as that can give nothing.
     for (int step = 0; step < 2 * shards.size(); step++) {
-      int busiest = leveller.byLoad()[placement.regions() - 1];
+      int busiest =
+          givers.stream().boxed().max(Comparator.comparingDouble(placement::load)).orElseThrow();
       Optional<Move> best =
           placement.load(busiest) > mostLoad ? leveller.bestMove(busiest) : Optional.empty();
       if (best.isEmpty()) {
         return;
       }
       leveller.make(best.get());
+      givers.set(best.get().taker);
       leveller.refill(busiest);
     }
   }

@@ -111,6 +111,22 @@ class MeasuredWorkTest {
     assertThat(partCopied(before, easy)).isLessThan(0.75 * partCopied(before, busy));
   }
 
+  @Test
+  void testRegionThatIsBusyOnlyNowKeepsItsShards() {
+    Layout before = fresh(24);
+    KeyRanges lasting = before.rangesByWorker().get("w0");
+    KeyRanges passing = before.rangesByWorker().get("w9");
+    SimulatedWork work =
+        new SimulatedWork(
+            priced(key -> lasting.contains(key) || passing.contains(key) ? 2 : 1), _ -> 1);
+    MeasuredWork measured = work.measure(before, random, 0.55, _ -> 1, "w0"::equals);
+
+    Layout after = Placement.follow(before, ROWS, measured, hosts, 0);
+
+    assertThat(work.loads(after).get("w0")).isLessThan(1.15);
+    assertThat(after.rangesByWorker()).containsEntry("w9", passing);
+  }
+
   /** One region is idle, so it would take nearly a region's rows more if it could. */
   @Test
   void testNoRegionTakesTooManyRows() {

@@ -1,10 +1,12 @@
 package org.geoquilt.tiling.placement;
 
+import com.google.common.collect.Sets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.tiling.Layout;
@@ -65,6 +67,16 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
       SplittableRandom random,
       double utilisation,
       ToDoubleFunction<String> stretch) {
+    return measure(layout, random, utilisation, stretch, _ -> true);
+  }
+
+  /** The same, where only some workers have been hot for long. */
+  MeasuredWork measure(
+      Layout layout,
+      SplittableRandom random,
+      double utilisation,
+      ToDoubleFunction<String> stretch,
+      Predicate<String> isHot) {
     Map<String, WorkProfile> profiles = new HashMap<>();
     Map<String, Double> loads = loads(layout);
     layout
@@ -87,7 +99,7 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
                       1,
                       calibration));
             });
-    return new MeasuredWork(profiles);
+    return new MeasuredWork(profiles, Sets.filter(layout.workers(), isHot::test));
   }
 
   private Sample within(ReplicaSet set) {

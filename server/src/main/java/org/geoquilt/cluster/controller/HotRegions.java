@@ -34,7 +34,9 @@ final class HotRegions {
   /** In seconds of each core. It is about what a move costs its workers in copies and indexes. */
   private static final double PRICE = 8;
 
-  /** Tracing begins at this part of the price. */
+  /** Tracing begins at these parts of the time and the price. Only sets that far give shards. */
+  private static final double TRACED_TIME = 2.0 / 3;
+
   private static final double TRACED_DEBT = 0.4;
 
   /** An operator sees replicas as hot from this debt on. */
@@ -51,7 +53,7 @@ final class HotRegions {
   private static final double URGENT_LOAD = 1.5;
 
   /** A second counts so many times for such replicas if they are all overloaded. */
-  private static final double URGENCY = 3;
+  private static final double URGENCY = 2;
 
   private static final Duration LEAST_TRACED = Duration.ofSeconds(8);
 
@@ -75,11 +77,10 @@ final class HotRegions {
   private long settledAt;
   private double tracedSeconds;
 
-  /** It rises while any replicas are hot, and falls otherwise. A move does not reset it. */
-  private double hotSeconds;
+  /** For each set, this rises while it is hot, and falls otherwise. A move does not reset it. */
+  private final Map<List<String>, Double> hotSeconds = new HashMap<>();
 
   private double attempts;
-  private boolean isUrgent;
   private boolean wasTypical = true;
 
   HotRegions(LongSupplier nanos) {
@@ -90,8 +91,7 @@ final class HotRegions {
 
   /** Whether the workers should trace their tasks, since a move may soon be due. */
   synchronized boolean wantsTraces() {
-    return greatestDebt() > TRACED_DEBT * price()
-        && (isUrgent || 3 * hotSeconds > 2.0 * LEAST_HOT.toSeconds());
+    return !hotFor(TRACED_TIME, TRACED_DEBT).isEmpty();
   }
 
   /** Takes the reports that were asked for under this layout. */
@@ -123,28 +123,34 @@ final class HotRegions {
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
     double mean = utilisation(layout.workers());
     double limit = Math.max(WorkProfile.EASY_UTILISATION, MOST_LOAD * mean);
-    debts
-        .keySet()
-        .retainAll(
-            layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet()));
-    isUrgent = false;
+    Set<List<String>> sets =
+        layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet());
+    debts.keySet().retainAll(sets);
+    hotSeconds.keySet().retainAll(sets);
     for (ReplicaSet set : layout.replicaSets()) {
       double excess = utilisation(set.replicas()) - limit;
       boolean overloaded =
           utilisation(set.replicas()) > Math.max(limit, URGENT_LOAD * mean)
               && set.replicas().stream()
                   .allMatch(one -> reports.get(one).profile().crowd() > WorkProfile.MOST_CROWD);
-      isUrgent |= overloaded;
-      double debt = debts.getOrDefault(set.replicas(), 0.0);
-      debts.put(
-          set.replicas(),
-          Math.clamp(debt + seconds * excess * (overloaded ? URGENCY : 1), 0, 2 * price()));
+      double counted = overloaded ? URGENCY * seconds : seconds;
+      add(debts, set, counted * excess, 2 * price());
+      add(hotSeconds, set, excess > 0 ? counted : -2 * seconds, 1.5 * LEAST_HOT.toSeconds());
     }
-    boolean isAnyHot =
-        debts.keySet().stream()
-            .anyMatch(set -> debts.get(set) > NOTABLE_DEBT && utilisation(set) > limit);
-    hotSeconds += isUrgent ? URGENCY * seconds : isAnyHot ? seconds : -seconds;
-    hotSeconds = Math.clamp(hotSeconds, 0, 1.5 * LEAST_HOT.toSeconds());
+  }
+
+  private static void add(
+      Map<List<String>, Double> sums, ReplicaSet set, double more, double most) {
+    sums.put(set.replicas(), Math.clamp(sums.getOrDefault(set.replicas(), 0.0) + more, 0, most));
+  }
+
+  /** Returns the workers of the sets that have reached these parts of the time and of the price. */
+  private Set<String> hotFor(double partOfTime, double partOfPrice) {
+    return debts.keySet().stream()
+        .filter(set -> debts.get(set) >= partOfPrice * price())
+        .filter(set -> hotSeconds.get(set) >= partOfTime * LEAST_HOT.toSeconds())
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   /** The mirrors of a worker that is away or cold do its work too, which no move should follow. */
@@ -173,10 +179,6 @@ final class HotRegions {
     return used / cores;
   }
 
-  private double greatestDebt() {
-    return debts.values().stream().mapToDouble(Double::doubleValue).max().orElse(0);
-  }
-
   private double price() {
     return PRICE * Math.pow(2, attempts);
   }
@@ -190,12 +192,11 @@ final class HotRegions {
   /** Returns the work under this layout if a move is due. */
   synchronized Optional<MeasuredWork> due(Layout layout) {
     return wasTypical
-            && greatestDebt() >= price()
-            && hotSeconds >= (double) LEAST_HOT.toSeconds()
+            && !hotFor(1, 1).isEmpty()
             && tracedSeconds >= (double) LEAST_TRACED.toSeconds()
             && nanos.getAsLong() - heardAt <= LONGEST_REPORT.toNanos()
             && layout.rangesByWorker().equals(holdings)
-        ? Optional.of(new MeasuredWork(profiles))
+        ? Optional.of(new MeasuredWork(profiles, hotFor(TRACED_TIME, TRACED_DEBT)))
         : Optional.empty();
   }
 

@@ -108,6 +108,11 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return false;
   }
 
+  /** Returns how long it has waited to be admitted. */
+  protected long admissionNanos() {
+    return 0;
+  }
+
   /** Returns when tasks of this kind may be sent. Those of a running task always may. */
   protected void awaitAdmission(boolean narrow) {}
 
@@ -302,7 +307,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     return new Task(
         origin.query,
         origin.principal,
-        queryAgeNanos(),
+        queryAgeNanos() - admissionNanos(),
         template.queryCpuNanos(),
         template.narrow(),
         origin.depth,

@@ -16,7 +16,8 @@ import org.geoquilt.rpc.RpcMethod;
  * however many tasks carry them. The tables come with the task, not from the catalog, because a
  * transaction reads parts that it has not yet committed.
  *
- * @param queryAgeNanos how long the query has been running
+ * @param queryAgeNanos how long the query has been running, less its wait for admission. A worker
+ *     lets old tasks pass, so it would otherwise begin them all at once under load
  * @param queryCpuNanos about how much it has had of each worker so far
  * @param narrow whether the query reads only a small share of the tiles
  * @param depth 0 if a gateway sent it, and one more for each delegation

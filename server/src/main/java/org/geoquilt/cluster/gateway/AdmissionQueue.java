@@ -21,15 +21,17 @@ import org.geoquilt.error.SqlState;
  */
 final class AdmissionQueue {
 
-  /** So many short queries keep the workers busy. More would only compete for their memory. */
-  static final int PLACES = 32;
+  /**
+   * So many short queries keep the other workers busy while one region falls behind for a moment.
+   */
+  static final int PLACES = 64;
 
   /**
    * While queries' tasks wait this long on a worker, more queries would only lengthen its queue.
    * They wait here instead, where they hold nothing, and later choose their mirrors by fresher
    * news.
    */
-  static final Duration LONG_QUEUE = Duration.ofMillis(500);
+  static final Duration LONG_QUEUE = Duration.ofSeconds(2);
 
   /**
    * A query keeps its place while it waits for short tasks, however long their queues are, or a

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -45,6 +46,7 @@ public final class GatewayScope extends QueryScope {
   private static final long ATTENDED = Long.MAX_VALUE;
 
   private final Admission admission;
+  private final AtomicLong admissionNanos = new AtomicLong();
   private final Snapshot snapshot;
   private final Map<Long, byte[]> encodedTables = new HashMap<>();
 
@@ -87,12 +89,19 @@ public final class GatewayScope extends QueryScope {
   @Override
   protected void awaitAdmission(boolean narrow) {
     wide |= !narrow;
+    long began = System.nanoTime();
     await(
         () -> {
           admission.enter(this, !wide);
           return null;
         });
     admitted = true;
+    admissionNanos.addAndGet(System.nanoTime() - began);
+  }
+
+  @Override
+  protected long admissionNanos() {
+    return admissionNanos.get();
   }
 
   boolean wasAdmitted() {

@@ -78,6 +78,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /** Real tasks that have run for this long have had their code compiled. */
   private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
 
+  /** All mirrors warm up for a move together, and with a third of their time they fell behind. */
+  private static final int RESTS_WHILE_BUSY = 6;
+
   private static final Duration REPAIR_POLL = Duration.ofMillis(200);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
@@ -269,7 +272,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       return;
     }
     long began = System.nanoTime();
-    Runnable throttle = new BackgroundThrottle(tasks::isBusy);
+    Runnable throttle = new BackgroundThrottle(tasks::isBusy, RESTS_WHILE_BUSY);
     Runnable checkpoint =
         until(
             LIMIT,

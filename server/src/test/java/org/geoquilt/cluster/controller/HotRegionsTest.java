@@ -23,7 +23,7 @@ class HotRegionsTest {
   private final Layout layout =
       Placement.plan(
           Layout.UNPLACED, Sample.NONE, Clouds.square(0, 0, 10, 1e6), Clouds.hosts(24, 3), 0);
-  private final List<String> hot = layout.replicaSets().getFirst().replicas();
+  private List<String> hot = layout.replicaSets().getFirst().replicas();
   private long nanos;
   private final HotRegions regions = new HotRegions(() -> nanos);
   private double crowd;
@@ -77,7 +77,7 @@ class HotRegionsTest {
     run(0, 0, 60);
     crowd = 30;
 
-    assertThat(run(1, 0.3, HOUR)).isBetween(26, 34);
+    assertThat(run(1, 0.3, HOUR)).isBetween(42, 50);
   }
 
   @Test
@@ -86,6 +86,15 @@ class HotRegionsTest {
     assertThat(run(1, 0.95, HOUR)).isEqualTo(HOUR);
     for (int stall = 0; stall < 20; stall++) {
       assertThat(run(1, 0.3, 20) + run(0.3, 0.3, 100)).isEqualTo(120);
+    }
+  }
+
+  @Test
+  void testOverloadThatWandersMovesNothing() {
+    crowd = 30;
+    for (int spell = 0; spell < 100; spell++) {
+      hot = layout.replicaSets().get(spell % 4).replicas();
+      assertThat(run(1, 0.5, 30)).isEqualTo(30);
     }
   }
 
