@@ -154,9 +154,10 @@ final class ShapeFitter {
 
   private Geometry transformed(Geometry shape, int target) {
     try {
-      return functions
-          .get()
-          .transform(shape.getSRID() == target ? shape : withoutVerticalDatum(shape), target);
+      // Most loads transform nothing, and so never set up the library of functions.
+      return shape.getSRID() == target
+          ? shape
+          : functions.get().transform(withoutVerticalDatum(shape), target);
     } catch (SqlException e) {
       throw new SqlException(
           e.state(), e.getMessage() + "; --from-srid names another system for the file", null, e);
