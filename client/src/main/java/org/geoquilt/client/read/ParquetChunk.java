@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import org.apache.parquet.format.Encoding;
 import com.google.common.base.Suppliers;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class ParquetChunk {
   private final InputStream in;
   private final ParquetPageDecoder decoder;
   private Supplier<ParquetPage> dictionary;
-  private double bytesOfEntry;
+  private int bytesOfEntry;
   private Supplier<ParquetPage> page;
   private int rows;
   private int taken;
@@ -63,7 +64,8 @@ final class ParquetChunk {
     double unpacked = Math.max(stored.length, header.uncompressed_page_size);
     if (header.type == PageType.DICTIONARY_PAGE) {
       dictionary = decoded;
-      bytesOfEntry = unpacked / Math.max(1, header.dictionary_page_header.num_values);
+      // Every row may have the longest entry, as when a join repeats one large shape.
+      bytesOfEntry = decoder.hasVaryingLengths() ? decoded.get().longestValue() : 0;
       return;
     }
     page = decoded;
@@ -73,7 +75,12 @@ final class ParquetChunk {
             ? header.data_page_header.num_values
             : header.data_page_header_v2.num_values;
     ParquetRecords.requireWithin(rows, Integer.MAX_VALUE);
-    bytesOfRow = Math.max(Long.BYTES, Math.max(bytesOfEntry, unpacked / Math.max(1, rows)));
+    Encoding encoding =
+        header.type == PageType.DATA_PAGE
+            ? header.data_page_header.encoding
+            : header.data_page_header_v2.encoding;
+    boolean hasIds = encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY;
+    bytesOfRow = Math.max(Long.BYTES, hasIds ? bytesOfEntry : unpacked / Math.max(1, rows));
   }
 
   /** About how much a row of the present page takes once it is decoded. */

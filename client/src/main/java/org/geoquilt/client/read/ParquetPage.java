@@ -46,6 +46,15 @@ record ParquetPage(PrimitiveType field, LongVector numbers, FieldValues.Slices s
             Binary.fromConstantByteArray(strings.bytes(), start, strings.ends()[row] - start));
   }
 
+  /** Returns the bytes of the longest of its strings. */
+  int longestValue() {
+    int longest = 0;
+    for (int row = 0; row < strings.starts().length; row++) {
+      longest = Math.max(longest, strings.ends()[row] - strings.starts()[row]);
+    }
+    return longest;
+  }
+
   /** Returns the rows [from, to) as values of the type that {@link ParquetValues} gives them. */
   FieldValues slice(int from, int to) {
     LogicalTypeAnnotation meaning = field.getLogicalTypeAnnotation();

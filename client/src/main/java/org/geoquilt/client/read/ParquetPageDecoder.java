@@ -94,6 +94,10 @@ record ParquetPageDecoder(ColumnDescriptor column, CompressionCodecName codec) {
     return count == rows ? present : pick(present, null, levels, rows);
   }
 
+  boolean hasVaryingLengths() {
+    return field().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
+  }
+
   private PrimitiveType field() {
     return column.getPrimitiveType();
   }

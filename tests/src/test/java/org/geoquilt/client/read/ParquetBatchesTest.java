@@ -1,5 +1,10 @@
 package org.geoquilt.client.read;
 
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,6 +48,21 @@ class ParquetBatchesTest {
           assertThat(refused).hasMessageStartingWith(path + ": ");
         }
       }
+    }
+  }
+
+  @Test
+  void testOneLongEntryAmongManyShortOnesMakesSmallBatches() throws IOException {
+    Path path = directory.resolve("f");
+    MessageType schema = MessageTypeParser.parseMessageType("message m { required binary v; }");
+    Binary large = Binary.fromConstantByteArray(new byte[100_000]);
+    try (ParquetWriter<Group> out = RandomParquet.writerOf(path, schema, "{}").build()) {
+      for (int row = 0; row < 3000; row++) {
+        out.write(new SimpleGroup(schema).append("v", row < 1000 ? large : Binary.fromString("" + row)));
+      }
+    }
+    try (ParquetRecords file = new ParquetRecords(path)) {
+      assertThat(new ParquetBatches(file, file.fields(), _ -> true).next().size()).isLessThan(20);
     }
   }
 

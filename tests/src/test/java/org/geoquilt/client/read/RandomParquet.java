@@ -156,7 +156,7 @@ public final class RandomParquet {
     }
   }
 
-  private static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema, String geo) {
+  static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema, String geo) {
     return ExampleParquetWriter.builder(new LocalOutputFile(file))
         .withConf(new PlainParquetConfiguration())
         .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
