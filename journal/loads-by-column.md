@@ -6,6 +6,35 @@
 
 Four million sightings went into a new table of three warm workers, at f2506047. These are microseconds of CPU a row, from async-profiler and `/proc`, on a machine with a load of 30 to 130. Such cores run about half as fast as quiet ones.
 
+| stage | f2506047, CSV | f2506047, Parquet | now, CSV | now, Parquet | limit |
+|---|--:|--:|--:|--:|--:|
+| the client, in all | 4.6 | 7.8 | 2.3 | 1.9 | |
+| of that, reading and checking rows (now: on two cores) | 1.3 | not profiled | 0.45 | 0.19 | 0.1 |
+| the gateway parses and checks, with the cutting of lines | 0.28 | | 0.02 | 0.02 | 0.01 |
+| keys, sample and sketches | 0.15 | | 0.14 | 0.14 | 0.04 |
+| sorting and writing runs | 0.15 | | 0.13 | 0.13 | 0.06 |
+| the merge, for three mirrors | 0.22 | | 0.15 | 0.15 | 0.05 |
+| the gateway, in all | 2.2 | 2.4 | 1.1 | 1.1 | |
+| a worker stores one replica | 0.04 | | 0.05 | 0.05 | 0.03 |
+
+The limits are calculated, and [add up](load-profile.md#the-limit-and-what-is-left) to about 0.35. The gateway's present figures are from Parquet, since it gets the same columns from both.
+The first profiles used a timer that loses samples on many threads, so the old stages are too low, by up to a half. The totals come from `/proc`.
+
+## The result
+
+`bench/loads` ran six workers and all else on six cores of a quiet machine, with Atlas at 0.0025. **This is one run of each, not three**, at about b8047c8d. The digests of all the rows were equal.
+The new build had made its caches with `prepare`, and the old one had not. The nodes rehearse at another time than they did, which is part of the first line's gain. Each later load waited at most 20 s for the nodes to be idle.
+
+| seconds | f2506047 | now | times as fast | floor | CPU, old and new |
+|---|--:|--:|--:|--:|---|
+| a new cluster: four tables of CSV, and one join | 63.6 | 20.5 | 3.1 | 3 | 281, 89 |
+| 10 million sightings, CSV | 15.6 | 7.5 | **2.1** | 4 | 49, 29 |
+| the same, GeoParquet | 34.1 | 6.9 | **5.0** | 10 | 95, 22 |
+| 149,000 parcels, GeoParquet | 4.4 | 2.0 | **2.3** | 10 | 15, 6 |
+| a million rows of 45 columns, GeoParquet | 28.8 | 4.7 | **6.1** | 10 | 72, 16 |
+| 100 rows, CSV | 1.6 | 1.0 | **1.7** | 4 | 4.3, 2.6 |
+
+**So only the first floor is met.** Forty million sightings and three million parcels load with 160 MB for the client and 1 GiB for the gateway. They were not timed against the old build.
 
 ## What a client sends
 
@@ -50,6 +79,8 @@ On many cores it is worse, since all threads count into the same profiles until 
 | those, a larger young generation, and a dynamic archive of classes | 6.0 | 4.7 | 1.8 |
 | the same with an ahead-of-time cache in its place | 5.2 | 3.9 | 1.6 |
 
+**Slow start** did more. A load begins with one task, and allows another for each 150 ms that it has waited. On 18 cores that took the client's user CPU from 10.9 and 14.5 s to 6.1 and 6.2 for Parquet, and from 9.0 and 10.8 to 7.7 and 7.8 for CSV, at no longer a wall time.
+
 The launcher uses the limits and the cache. It leaves the collector alone: the serial one stopped all threads for 1.2 s while Parquet's pages were alive, and a user's `JDK_JAVA_OPTIONS` may name another.
 The cache is trained without a cluster, on made-up files, after the first load has ended. Recording a user's own load would have been simpler, but slows that load and prints to its output.
 
@@ -57,9 +88,11 @@ The cache is trained without a cluster, on made-up files, after the first load h
 
 - **The merge.** Rows that arrive in no order come from the runs by turns at random. A heap then mispredicts half its branches, and the order of the merge took eight bytes a row, which each field decoded again.
   A tree of losers without branches and an order of two bytes a row took the merge from 0.83 to 0.58 s for four million rows. The workers' merges and saved joins use the same code.
+  The smaller order stayed on the heap in a fault test that damages its scratch file. It now spills at the same number of rows as before, and the test is unchanged.
 - **Sorting a run** gathered each coordinate twice from random places, once for the bounds of the runs. That was 0.61 s, and is 0.47.
 - **Polygons** spent 0.83 s of 2.9 in JTS's test of validity. A ring that goes once round the centre of its box, always turning the same way, is valid, and that takes 0.04 s to prove (`StarShapes`).
   Their summaries and bytes are now made on spare cores. The session's own thread fell from 1.37 to 0.50 s for 297,000 parcels, partly because it no longer reads text.
+- **Runs grow** by a sixth of what was sorted before, where the heap allows. Ten million sightings made about 20 runs, and a merge takes 16. This was reasoned, and not timed by itself.
 - **The sketches** are made on a spare core while the rows are keyed, which were each a quarter of the session's thread.
 
 ## The late load
@@ -78,4 +111,16 @@ Parsing and merging already use all the cores of the one gateway. What it cannot
 One connection writes each row once on each replica. The second write and "merging and publishing" belong to `--writers`, whose segments [are merged on purpose](bulk-load.md#written-once-or-twice).
 Several writers on one machine were needed because one client was slow, and no longer are. Their sample is now drawn in parallel, and their merge is the cheaper one above, but they still write twice.
 
+## What is left
 
+The load now uses half of its six cores, and **waits for one thread in each of its phases**. These are the seconds of the 6.9 for GeoParquet, from a build that printed them (8c6b7eee, on the branch `keep/load-phases`).
+
+| phase | s | what stands in the way | what to try |
+|---|--:|---|---|
+| until the first row is sent | 0.9 | The JVM, the command line and the login take 0.6. This alone rules out the floors for small files | a client that stays running, or a native one |
+| sending | 2.6 | One thread keys the rows and another sorts them, at 0.15 to 0.25 µs a row each. The client needs 6.1 s of CPU in all, and waits | key the rows where they are checked, and sort two runs at once |
+| sealing | 0.9 | The last run is sorted, and then all runs are read back into the heap. The [growth of runs](#the-gateway) probably lengthened the first | keep the runs on the heap as they are written, and sort the last in halves |
+| replicating | 2.3 | One thread for each of the two groups chooses the order of 5 million rows before it sends a byte. The workers then read the file back and sync it | merge ranges of keys side by side |
+
+A run of points does not store its keys, so the merge computes them again, which is a quarter of its time. At 40 million rows in 1 GiB, the runs are merged twice, and the gateway needs 1.4 µs a row.
+CSV's values are parsed twice in the one reading, for the types and for the columns, which is two fifths of the client's work on rows. WKT, reprojection, nested Parquet and all other formats take the general way, as before.

@@ -1,6 +1,5 @@
 package org.geoquilt.client.read;
 
-import org.apache.parquet.format.Encoding;
 import com.google.common.base.Suppliers;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.function.Supplier;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;

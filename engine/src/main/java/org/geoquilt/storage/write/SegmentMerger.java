@@ -126,7 +126,8 @@ public final class SegmentMerger {
       throws IOException {
     try (ScratchFile file = new ScratchFile(scratch);
         Arena arena = Arena.ofConfined()) {
-      RowReferences rows = select(new MergeOrderWriter(new SpillStream(file)), arena, pause);
+      // One block holds the order of about 32,000 rows that come from their sources by turns.
+      RowReferences rows = select(new MergeOrderWriter(new SpillStream(file, 1)), arena, pause);
       SegmentWriter.write(part, schema, coverage, rows, new BlockOutput(out, pause));
     }
   }

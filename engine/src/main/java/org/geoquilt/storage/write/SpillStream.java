@@ -19,9 +19,10 @@ import org.geoquilt.storage.format.Blocks;
  * beyond that as blocks of a {@link ScratchFile}, to which nothing else is appended meanwhile.
  */
 final class SpillStream extends OutputStream {
-  private static final int HEAP_BYTES = 4 * BLOCK_BYTES;
+  private static final int USUAL_HEAP_BLOCKS = 4;
 
   private final ScratchFile file;
+  private final int heapBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(1 << 10).order(ByteOrder.LITTLE_ENDIAN);
   private int firstEntry;
   private int blocks;
@@ -31,7 +32,13 @@ final class SpillStream extends OutputStream {
   private MemorySegment whole;
 
   SpillStream(ScratchFile file) {
+    this(file, USUAL_HEAP_BLOCKS);
+  }
+
+  /** It keeps at most so many blocks on the heap, which must be a power of four. */
+  SpillStream(ScratchFile file, int heapBlocks) {
     this.file = file;
+    heapBytes = heapBlocks * BLOCK_BYTES;
   }
 
   void writeLong(long value) {
@@ -60,7 +67,7 @@ final class SpillStream extends OutputStream {
   }
 
   private void makeRoom() {
-    if (buffer.capacity() < HEAP_BYTES) {
+    if (buffer.capacity() < heapBytes) {
       buffer = ByteBuffer.allocate(4 * buffer.capacity()).order(buffer.order()).put(buffer.flip());
     } else {
       writeBlocks();

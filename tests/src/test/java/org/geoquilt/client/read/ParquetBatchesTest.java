@@ -1,10 +1,5 @@
 package org.geoquilt.client.read;
 
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.MessageTypeParser;
-import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.example.data.simple.SimpleGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,7 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.geoquilt.TestSize;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +58,8 @@ class ParquetBatchesTest {
     Binary large = Binary.fromConstantByteArray(new byte[100_000]);
     try (ParquetWriter<Group> out = RandomParquet.writerOf(path, schema, "{}").build()) {
       for (int row = 0; row < 3000; row++) {
-        out.write(new SimpleGroup(schema).append("v", row < 1000 ? large : Binary.fromString("" + row)));
+        out.write(
+            new SimpleGroup(schema).append("v", row < 1000 ? large : Binary.fromString("" + row)));
       }
     }
     try (ParquetRecords file = new ParquetRecords(path)) {
