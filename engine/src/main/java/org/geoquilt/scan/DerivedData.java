@@ -194,7 +194,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   }
 
   /** Returns the rows whose homes are in the ranges. They must not be changed or used up. */
-  RowRanges rowsAtHome(KeyRanges ranges) {
+  public RowRanges rowsAtHome(KeyRanges ranges) {
     Supplier<RowRanges> find =
         () -> {
           RowRanges rows = new RowRanges();

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -49,6 +50,11 @@ public final class RowRanges {
 
   RowRanges intersection(RowRanges others) {
     return minus(minus(others));
+  }
+
+  public boolean contains(int row) {
+    int place = Arrays.binarySearch(bounds.elements(), position, bounds.size(), row);
+    return (place < 0 ? ~place : place + 1) % 2 == 1;
   }
 
   /** Returns the row after the last. */

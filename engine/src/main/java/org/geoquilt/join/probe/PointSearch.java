@@ -1,5 +1,7 @@
 package org.geoquilt.join.probe;
 
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.RowRanges;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
@@ -94,6 +96,12 @@ public final class PointSearch {
       return found;
     } else if (!ranges.intersects(points.span())) {
       return found.take(new int[0]);
+    }
+    if (points instanceof PointProbes.Stored(StoredColumn stored)
+        && stored.segment.rows() >= BlockRows.SIZE) {
+      // The keys of scattered rows are on pages that no join has read.
+      RowRanges own = stored.table.derived(stored.segment).rowsAtHome(ranges);
+      return found.keep(pair -> own.contains(stored.rows[found.probes()[pair]]));
     }
     return found.keep(pair -> ranges.contains(points.key(found.probes()[pair])));
   }

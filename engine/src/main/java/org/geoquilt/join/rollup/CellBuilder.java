@@ -97,7 +97,7 @@ final class CellBuilder {
                 return null;
               }
               SegmentScan some = (evenIfDeleted ? scan.withAllVersions() : scan).only(rows);
-              return segment.onlyPoints() ? some : joined.shapes(some, true);
+              return segment.onlyPoints() ? some : joined.scannedShapes(some, true);
             });
     PartialAggregate grouping =
         new PartialAggregate(

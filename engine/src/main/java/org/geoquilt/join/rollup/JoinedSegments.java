@@ -133,15 +133,22 @@ final class JoinedSegments {
     return Lists.transform(sides.get(plan.pivot).splits, Split::segment);
   }
 
-  /** Returns a scan of only the inner shapes, or only the others. */
-  SegmentScan shapes(SegmentScan scan, boolean inner) {
-    Masks masks = masks(scan.table, scan.segment);
+  /**
+   * Returns a scan of only the chain's inner shapes, or only the others. A shape that may be in
+   * another of the worker's segments too is not inner, or it could be counted in each.
+   */
+  SegmentScan scannedShapes(SegmentScan scan, boolean inner) {
+    return shapes(scan, scan.isAllOfItsPart ? region : region.intersection(scan.ranges), inner);
+  }
+
+  private SegmentScan shapes(SegmentScan scan, KeyRanges keys, boolean inner) {
+    Masks masks = masks(scan.table, scan.segment, keys);
     return masks.outer.isEmpty()
         ? inner ? scan : null
         : scan.without(inner ? masks.outer : masks.inner);
   }
 
-  private Masks masks(StoredTable table, Segment segment) {
+  private Masks masks(StoredTable table, Segment segment, KeyRanges region) {
     Supplier<Masks> make =
         () -> {
           BitSet inner = BitSet.valueOf(table.derived(segment).shapesWithin(region));
@@ -168,7 +175,7 @@ final class JoinedSegments {
     boolean isLarge =
         sides.get(plan.bridge).splits.stream()
             .anyMatch(split -> split.segment().equals(scan.segment));
-    return isLarge ? shapes(scan, kept) : kept ? null : scan;
+    return isLarge ? shapes(scan, region, kept) : kept ? null : scan;
   }
 
   /**
@@ -209,7 +216,7 @@ final class JoinedSegments {
       Side bridge = sides.get(plan.bridge);
       if (bridge.hasLater
           || bridge.splits.stream()
-              .anyMatch(split -> !masks(bridge.table, split.segment()).outer.isEmpty())) {
+              .anyMatch(split -> !masks(bridge.table, split.segment(), region).outer.isEmpty())) {
         Scan scan = JoinChain.sideOf(chain.edges().get(plan.bridge)).scan();
         terms.add(new Term(chain, restricted.restricting(scan, each -> ofBridge(each, false))));
         restricted = restricted.restricting(scan, each -> ofBridge(each, true));

@@ -57,9 +57,6 @@ public final class RollupReader implements AutoCloseable {
 
   private static final int LEAST_SHAPES = 1 << 10;
 
-  /** The most tuples that the columns of a filter may have, to become dimensions. */
-  private static final int MOST_TUPLES = 1 << 14;
-
   /** Building a rollup costs as much as aggregating all its rows so many times. */
   private static final int PASSES_A_BUILD = 3;
 
@@ -82,18 +79,6 @@ public final class RollupReader implements AutoCloseable {
   /** Some rows that must be joined afresh, and the context that restricts their scans. */
   public record Rest(Plan rows, JoinContext task) {}
 
-  /** How a plan has fared. Threads may race on it, which only delays a choice. */
-  private static final class History {
-    int asked;
-    int built;
-    int tooLarge;
-
-    /** How many tasks are scanning rows that this plan has no rollup of. */
-    final AtomicInteger scanning = new AtomicInteger();
-  }
-
-  private record HistoryKey(HashCode plan) {}
-
   /**
    * All that a chunk's rollup depends on, besides its segment.
    *
@@ -108,7 +93,7 @@ public final class RollupReader implements AutoCloseable {
   private final JoinContext task;
   private final TaskContext context;
   private final RollupPlan plan;
-  private final History history;
+  private final PlanHistory history;
   private final JoinedSegments joined;
   private final Supplier<CellBuilder> builder;
   private final Evaluator liftedFilter;
@@ -125,7 +110,7 @@ public final class RollupReader implements AutoCloseable {
   private int builtRows;
   private KeptTotals totals;
 
-  private RollupReader(RollupPlan plan, History history, JoinContext task, Joiner joiner) {
+  private RollupReader(RollupPlan plan, PlanHistory history, JoinContext task, Joiner joiner) {
     this.plan = plan;
     this.history = history;
     this.task = task;
@@ -155,70 +140,24 @@ public final class RollupReader implements AutoCloseable {
     }
     Segment largest =
         Collections.max(scans, Comparator.comparingInt(scan -> scan.segment.rows())).segment;
-    RollupReader reader = choose(grouping, chain, largest, task, joiner);
-    if (reader != null) {
-      scans.forEach(reader::read);
-      reader.history.scanning.addAndGet(reader.accounts.isEmpty() ? 0 : 1);
+    PlanHistory.Choice choice = PlanHistory.choose(grouping, chain, largest, task.context);
+    if (choice == null) {
+      return null;
     }
+    RollupReader reader = new RollupReader(choice.plan(), choice.history(), task, joiner);
+    scans.forEach(reader::read);
+    choice.history().scanning.addAndGet(reader.accounts.isEmpty() ? 0 : 1);
     return reader;
   }
 
-  /** A shape that is in several of the worker's segments could be counted in each. */
   private static boolean suits(
       SegmentScan scan, JoinChain chain, Set<Integer> srids, TaskContext context) {
     Segment segment = scan.segment;
     boolean points = segment.onlyPoints();
-    return (points || scan.isAllOfItsPart)
-        && chain.edges().stream()
+    return chain.edges().stream()
             .allMatch(edge -> points ? edge.strategy() == JoinStrategy.COLOCATED : edge.readsRims())
         && Sets.union(srids, segment.srids()).size() <= 1
         && context.takesFastPath(segment.ownRows() >= (points ? LEAST_POINTS : LEAST_SHAPES));
-  }
-
-  /**
-   * Takes the first plan that recurs about as often as any. So a filter is left out of the cells
-   * only if it does differ between queries.
-   */
-  private static RollupReader choose(
-      PartialAggregate grouping,
-      JoinChain chain,
-      Segment largest,
-      JoinContext task,
-      Joiner joiner) {
-    List<Integer> filtered =
-        RollupPlan.unguardedFilter(chain.scan()).inputs().stream().boxed().toList();
-    boolean mayLift =
-        !filtered.isEmpty()
-            && filtered.stream()
-                .map(chain.scan().types()::get)
-                .allMatch(type -> type.storage() == Type.Storage.LONG || type == Type.TEXT)
-            && PackedTuples.of(chain.scan(), filtered, largest, MOST_TUPLES) != null;
-    int geometry = chain.scan().columns().indexOf(largest.tiledColumn());
-    TaskContext context = task.context;
-    RollupPlan best = null;
-    History ofBest = null;
-    for (var plans = RollupPlan.candidates(grouping, chain, geometry, mayLift); plans.hasNext(); ) {
-      RollupPlan plan = plans.next();
-      History history =
-          context
-              .memory()
-              .cache()
-              .value(largest, new HistoryKey(plan.digest), History::new, _ -> 0);
-      history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
-      if (context.takesFastPath(history.asked > 1)
-          && (best == null || (history.tooLarge <= history.built && isBetter(history, ofBest)))) {
-        best = plan;
-        ofBest = history;
-        if (history.built > history.tooLarge && context.takesFastPath(true)) {
-          break;
-        }
-      }
-    }
-    return best == null ? null : new RollupReader(best, ofBest, task, joiner);
-  }
-
-  private static boolean isBetter(History history, History earlier) {
-    return earlier.tooLarge > earlier.built || history.asked / 2 > earlier.asked;
   }
 
   private void read(SegmentScan scan) {
@@ -228,7 +167,7 @@ public final class RollupReader implements AutoCloseable {
       all.add(0, segment.rows());
       // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
       Rollup _ =
-          read(scan, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges));
+          read(scan, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges, scan.isAllOfItsPart));
       return;
     }
     readChunks(scan, scan.atHomeUnfiltered(context.ranges()), chunkRows);
@@ -263,8 +202,7 @@ public final class RollupReader implements AutoCloseable {
     Amortized<Rollup> account = new Amortized<>(context, segment, key, Rollup.class);
     if (account.get() == null) {
       int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
-      // Tasks that overlap pay in advance, or many would begin to scan before any had paid.
-      int work = history.scanning.get() > 0 ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
+      int work = history.isInAHurry() ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
       if (builtRows + (builtRows == 0 ? 0 : builder.get().pairs()) < MOST_WORK_A_TASK) {
         account.pay(
             work,
@@ -287,6 +225,7 @@ public final class RollupReader implements AutoCloseable {
         account.discard();
       } else if (selected != null) {
         chunks.add(selected);
+        history.noteRead();
         keptRows.computeIfAbsent(segment, _ -> new RowRanges()).addAll(rows);
       }
     }
@@ -297,10 +236,8 @@ public final class RollupReader implements AutoCloseable {
   private Rollup build(Segment segment, Key key, RowRanges rows, int[] deleted) {
     builtRows += rows.rows();
     Rollup built = unlessItFails(() -> builder.get().rollup(segment, rows, deleted));
-    if (built == null || built.equals(Rollup.TOO_LARGE)) {
-      history.tooLarge++;
-    } else if (built.hasCells()) {
-      history.built++;
+    history.noteBuild(built);
+    if (built != null && built.hasCells()) {
       supersede(segment, key);
     }
     return built;
@@ -376,7 +313,7 @@ public final class RollupReader implements AutoCloseable {
     if (kept == null) {
       return toKept ? null : scan;
     } else if (!scan.segment.onlyPoints()) {
-      return joined.shapes(scan, toKept);
+      return joined.scannedShapes(scan, toKept);
     }
     RowRanges rows = toKept ? kept : scan.atHomeUnfiltered(context.ranges()).minus(kept);
     return rows.isEmpty() ? null : scan.only(rows);

@@ -1,0 +1,96 @@
+package org.geoquilt.join.rollup;
+
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.storage.Segment;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import org.geoquilt.join.star.PackedTuples;
+import com.google.common.hash.HashCode;
+/**
+ * How one {@link RollupPlan} has fared on a worker. Threads may race on it, which only delays a
+ * choice.
+ */
+final class PlanHistory {
+  /** The most tuples that the columns of a filter may have, to become dimensions. */
+  private static final int MOST_TUPLES = 1 << 14;
+
+  /** So many reads of the plan's rollups earn one build at once, and so many may be saved up. */
+  private static final int READS_A_BUILD = 16;
+
+  private static final int MOST_SAVED_BUILDS = 64;
+
+  /** A plan that a task takes, with its history. */
+  record Choice(RollupPlan plan, PlanHistory history) {}
+
+  private record Key(HashCode plan) {}
+
+  /** How many tasks are scanning rows that the plan has no rollup of. */
+  final AtomicInteger scanning = new AtomicInteger();
+
+  private int asked;
+  private int built;
+  private int tooLarge;
+  private int unspentReads;
+
+  /**
+   * Returns the first plan that recurs about as often as any, or null. So a filter is left out of
+   * the cells only if it does differ between queries.
+   *
+   * @param largest of the scanned segments. The histories are kept with it
+   */
+  static Choice choose(
+      PartialAggregate grouping, JoinChain chain, Segment largest, TaskContext context) {
+    int geometry = chain.scan().columns().indexOf(largest.tiledColumn());
+    boolean mayLift = hasFewTuples(chain.scan(), largest);
+    Choice best = null;
+    for (var plans = RollupPlan.candidates(grouping, chain, geometry, mayLift); plans.hasNext(); ) {
+      RollupPlan plan = plans.next();
+      PlanHistory history =
+          context.memory().cache().value(largest, new Key(plan.digest), PlanHistory::new, _ -> 0);
+      history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
+      if (context.takesFastPath(history.asked > 1)
+          && (best == null || history.isBetterThan(best.history))) {
+        best = new Choice(plan, history);
+        if (history.built > history.tooLarge && context.takesFastPath(true)) {
+          break;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static boolean hasFewTuples(Scan scan, Segment segment) {
+    List<Integer> filtered = RollupPlan.unguardedFilter(scan).inputs().stream().boxed().toList();
+    return !filtered.isEmpty()
+        && filtered.stream()
+            .map(scan.types()::get)
+            .allMatch(type -> type.storage() == Type.Storage.LONG || type == Type.TEXT)
+        && PackedTuples.of(scan, filtered, segment, MOST_TUPLES) != null;
+  }
+
+  private boolean isBetterThan(PlanHistory earlier) {
+    return tooLarge <= built && (earlier.tooLarge > earlier.built || asked / 2 > earlier.asked);
+  }
+
+  /** Hears of a build. The rollup is null if that has failed. */
+  void noteBuild(Rollup rollup) {
+    built += rollup != null && rollup.hasCells() ? 1 : 0;
+    tooLarge += rollup == null || rollup.equals(Rollup.TOO_LARGE) ? 1 : 0;
+    unspentReads = Math.max(0, unspentReads - READS_A_BUILD);
+  }
+
+  void noteRead() {
+    unspentReads = Math.min(unspentReads + 1, MOST_SAVED_BUILDS * READS_A_BUILD);
+  }
+
+  /**
+   * Whether a missing rollup should be built soon, as after a merge or a move. That is so while the
+   * plan's others have paid for it, and while tasks overlap: many would scan before any had paid.
+   */
+  boolean isInAHurry() {
+    return unspentReads >= READS_A_BUILD || scanning.get() > 0;
+  }
+}
