@@ -1,8 +1,8 @@
 package org.geoquilt.scan;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** Ascending, disjoint ranges of a segment's rows that are yet to be read. */

@@ -61,8 +61,10 @@ class RollupsUnderChangeTest {
     private final Snapshot snapshot;
     private final ScatteredCluster cluster;
 
-    /** It decides the form of the query, and starts again for each. */
+    /** These decide the form of the query, and start again for each. */
     private Random form;
+
+    private Random extras;
 
     Trial(long seed) {
       this.seed = seed;
@@ -130,6 +132,7 @@ class RollupsUnderChangeTest {
     /** Returns a star or a chain, mostly of inner joins, some of whose tables have filters. */
     private Plan query() {
       form = new Random(seed * 0x9E3779B97F4A7C15L + 4);
+      extras = new Random(seed * 0x9E3779B97F4A7C15L + 5);
       Plan plan = filtered(tables.getFirst(), 3);
       boolean isChain = form.nextBoolean();
       for (int edge = 1, edges = form.nextInt(1, 4); edge <= edges; edge++) {
@@ -162,9 +165,15 @@ class RollupsUnderChangeTest {
         Expr policy = Scan.sealed(call("<>", column(scan, N), integer(random.nextInt(5) / 4)));
         scan = new Scan(scan.table(), Scan.CONCEALED, scan.columns(), scan.types(), policy);
       }
-      return form.nextInt(oneIn) == 0
-          ? new Filter(scan, call(">=", column(scan, N), integer(random.nextInt(5))))
-          : scan;
+      if (form.nextInt(oneIn) > 0) {
+        return scan;
+      }
+      Expr range = call(">=", column(scan, N), integer(random.nextInt(5)));
+      // It reads a column with too many values to be a dimension.
+      Expr width = Expressions.cast(call("st_npoints", column(scan, GEOMETRY)), Type.BIGINT);
+      Expr odd = call("%", call("+", column(scan, 0), width), PlanBuilder.bigint(2));
+      Expr equality = call("=", odd, PlanBuilder.bigint(random.nextInt(5) / 4));
+      return new Filter(scan, extras.nextBoolean() ? range : Expr.and(List.of(equality, range)));
     }
 
     private Plan aggregate(Plan joined) {

@@ -1,7 +1,5 @@
 package org.geoquilt.join.probe;
 
-import org.geoquilt.scan.BlockRows;
-import org.geoquilt.scan.RowRanges;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
@@ -13,6 +11,8 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.geometry.PreparedShape;
+import org.geoquilt.scan.BlockRows;
+import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 

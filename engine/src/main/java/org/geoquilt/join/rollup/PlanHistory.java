@@ -1,14 +1,18 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.plan.PartialAggregate;
-import org.geoquilt.plan.Scan;
-import org.geoquilt.operator.TaskContext;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.storage.Segment;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import org.geoquilt.join.star.PackedTuples;
 import com.google.common.hash.HashCode;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.join.star.PackedTuples;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.plan.PartialAggregate;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.Segment;
+
 /**
  * How one {@link RollupPlan} has fared on a worker. Threads may race on it, which only delays a
  * choice.
@@ -16,6 +20,8 @@ import com.google.common.hash.HashCode;
 final class PlanHistory {
   /** The most tuples that the columns of a filter may have, to become dimensions. */
   private static final int MOST_TUPLES = 1 << 14;
+
+  private static final Set<String> EQUALITIES = Set.of("=", "in", "in_array");
 
   /** So many reads of the plan's rollups earn one build at once, and so many may be saved up. */
   private static final int READS_A_BUILD = 16;
@@ -44,9 +50,10 @@ final class PlanHistory {
   static Choice choose(
       PartialAggregate grouping, JoinChain chain, Segment largest, TaskContext context) {
     int geometry = chain.scan().columns().indexOf(largest.tiledColumn());
-    boolean mayLift = hasFewTuples(chain.scan(), largest);
+    List<Expr> liftable = liftableTerms(chain.scan(), largest);
     Choice best = null;
-    for (var plans = RollupPlan.candidates(grouping, chain, geometry, mayLift); plans.hasNext(); ) {
+    for (var plans = RollupPlan.candidates(grouping, chain, geometry, liftable);
+        plans.hasNext(); ) {
       RollupPlan plan = plans.next();
       PlanHistory history =
           context.memory().cache().value(largest, new Key(plan.digest), PlanHistory::new, _ -> 0);
@@ -62,8 +69,25 @@ final class PlanHistory {
     return best;
   }
 
-  private static boolean hasFewTuples(Scan scan, Segment segment) {
-    List<Integer> filtered = RollupPlan.unguardedFilter(scan).inputs().stream().boxed().toList();
+  /**
+   * Returns the terms of a scan's filter that cells can leave out. If not all can be, equalities
+   * stay: analysts ask about the same few species, say, but about ever new ranges of dates.
+   */
+  private static List<Expr> liftableTerms(Scan scan, Segment segment) {
+    List<Expr> all = RollupPlan.unguardedFilter(scan).conjuncts();
+    if (hasFewTuples(all, scan, segment)) {
+      return all;
+    }
+    List<Expr> others =
+        all.stream()
+            .filter(
+                term -> !(term instanceof Expr.Call call && EQUALITIES.contains(call.function())))
+            .toList();
+    return hasFewTuples(others, scan, segment) ? others : List.of();
+  }
+
+  private static boolean hasFewTuples(List<Expr> terms, Scan scan, Segment segment) {
+    List<Integer> filtered = PlanBuilder.inputs(terms).stream().boxed().toList();
     return !filtered.isEmpty()
         && filtered.stream()
             .map(scan.types()::get)

@@ -65,6 +65,9 @@ final class RollupPlan {
 
   final List<Integer> dimensions;
 
+  /** Whether the cells have some other terms of that filter than a policy. */
+  boolean keepsFilter;
+
   /** The positions of the grouping's keys and calls that the cells have. */
   final List<Integer> innerKeys = new ArrayList<>();
 
@@ -93,13 +96,17 @@ final class RollupPlan {
   private final BitSet ofPivot = new BitSet();
 
   private RollupPlan(
-      PartialAggregate grouping, JoinChain original, boolean lifts, int edge, boolean isBridge) {
+      PartialAggregate grouping,
+      JoinChain original,
+      List<Expr> lifted,
+      int edge,
+      boolean isBridge) {
     this.grouping = grouping;
     this.original = original;
     chain = isBridge ? original.flattened(edge) : original;
     bridge = isBridge ? edge : NONE;
     pivot = isBridge ? edge + 1 : edge;
-    liftedFilter = lifts ? unguardedFilter(chain.scan()) : Expr.TRUE;
+    liftedFilter = Expr.and(lifted);
     dimensions = liftedFilter.inputs().stream().boxed().toList();
     if (pivot != NONE) {
       ofPivot.set(chain.firstColumnOf(pivot), chain.firstColumnOf(pivot + 1));
@@ -111,10 +118,10 @@ final class RollupPlan {
    * first.
    *
    * @param geometry the scan's tiled column
-   * @param mayLift whether the columns of the scan's filter have few enough values
+   * @param liftable terms of the scan's filter whose columns have few enough values
    */
   static Iterator<RollupPlan> candidates(
-      PartialAggregate grouping, JoinChain chain, int geometry, boolean mayLift) {
+      PartialAggregate grouping, JoinChain chain, int geometry, List<Expr> liftable) {
     record Choice(boolean lifts, int edge, boolean isBridge) {}
     List<Choice> choices = new ArrayList<>();
     for (int edge = 0; edge < chain.edges().size(); edge++) {
@@ -130,14 +137,16 @@ final class RollupPlan {
     }
     if (unguardedFilter(chain.scan()).equals(Expr.TRUE)) {
       choices.add(new Choice(false, NONE, false));
-    } else if (mayLift) {
+    } else if (!liftable.isEmpty()) {
       List.copyOf(choices).forEach(each -> choices.add(new Choice(true, each.edge, each.isBridge)));
       choices.addFirst(new Choice(true, NONE, false));
     }
     return Iterators.filter(
         Iterators.transform(
             choices.iterator(),
-            each -> new RollupPlan(grouping, chain, each.lifts, each.edge, each.isBridge)),
+            each ->
+                new RollupPlan(
+                    grouping, chain, each.lifts ? liftable : List.of(), each.edge, each.isBridge)),
         RollupPlan::divide);
   }
 
@@ -204,7 +213,10 @@ final class RollupPlan {
     PlanBuilder.extract(conditions, term -> readsOnlyPivot(term.inputs()))
         .forEach(term -> outerConditions.add(overPivot(term)));
     Scan scan = chain.scan();
-    Expr kept = liftedFilter.equals(Expr.TRUE) ? scan.filter() : scan.guard().orElse(Expr.TRUE);
+    List<Expr> terms = new ArrayList<>(unguardedFilter(scan).conjuncts());
+    liftedFilter.conjuncts().forEach(terms::remove);
+    keepsFilter = !terms.isEmpty();
+    Expr kept = Expr.and(PlanBuilder.concat(scan.guard().stream().toList(), terms));
     cellRows =
         new JoinChain(
             new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), kept),
@@ -269,8 +281,8 @@ final class RollupPlan {
 
   private static boolean hasKeptState(AggregateCall call) {
     return call.distinct()
-        ? call.function().equals("count")
-        : Accumulators.hasSmallState(call) && !call.function().equals(AggregateCall.COUNT_OF_KEYS);
+        ? call.function().equals("count") || call.function().equals(AggregateCall.COUNT_OF_KEYS)
+        : Accumulators.hasSmallState(call);
   }
 
   private static boolean isLarge(Expr column) {

@@ -17,16 +17,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.JoinContext;
-import org.geoquilt.join.star.PackedTuples;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.WeightedRows;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -167,7 +164,14 @@ public final class RollupReader implements AutoCloseable {
       all.add(0, segment.rows());
       // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
       Rollup _ =
-          read(scan, all, List.of(joined.keyFor(KeyRanges.ALL), context.ranges(), scan.ranges, scan.isAllOfItsPart));
+          read(
+              scan,
+              all,
+              List.of(
+                  joined.keyFor(KeyRanges.ALL),
+                  context.ranges(),
+                  scan.ranges,
+                  scan.isAllOfItsPart));
       return;
     }
     readChunks(scan, scan.atHomeUnfiltered(context.ranges()), chunkRows);
@@ -202,13 +206,13 @@ public final class RollupReader implements AutoCloseable {
     Amortized<Rollup> account = new Amortized<>(context, segment, key, Rollup.class);
     if (account.get() == null) {
       int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
-      int work = history.isInAHurry() ? pass : Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
+      int search = Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
+      // Each value of a kept filter needs rollups of its own, so only one with many rows gets them.
+      boolean paysByRows = plan.keepsFilter && segment.onlyPoints();
+      int price = paysByRows ? search : PASSES_A_BUILD * pass;
+      int work = history.isInAHurry() ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
       if (builtRows + (builtRows == 0 ? 0 : builder.get().pairs()) < MOST_WORK_A_TASK) {
-        account.pay(
-            work,
-            PASSES_A_BUILD * pass,
-            () -> build(segment, key, rows, deleted),
-            Rollup::heapBytes);
+        account.pay(work, price, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
       } else {
         account.charge(work);
       }
