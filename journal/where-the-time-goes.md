@@ -75,3 +75,39 @@ So more load still gave fewer answers. The bulk load took 464 s, of which 190 we
 ## The second run on 96 workers
 
 **Question.** Rims now follow every change, rollups are kept by large segments, overload waits at the gateway, and an epoch makes fewer round trips. Does that end the collapse on the same data, and what is the bottleneck then?
+
+It ran adb9e261 on the same data and on new machines, whose hosts took less, for 23 minutes and 54 core-hours. The bulk load took 322 s. Peak ran for seven minutes, and moves were switched off in the fifth to see what they did.
+
+**It answered 133 of 200 queries a second,** so a queue grew at the clients, and every target for queries was missed. No request failed, and none of 91,983 writes was lost, doubled, torn or unseen.
+
+| ms, at the gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, typical | 10 | 1 | 13 | 14 | 14 | 4, 1, 5, 3 | |
+| `viewport`, slowest 1% | 30 | 18 | 173 | 236 | 236 | | 19, 57, 16, 116 |
+| `recolonisation`, typical | 15 | 3,102 | 3,147 | 3,343 | 3,882 | 5, 12, 8, 37 | 9, 462, 16, 260 |
+| `reburns`, typical | 25 | 2,957 | 3,034 | 3,285 | 3,943 | 4, 12, 25, 54 | 6, 504, 52, 381 |
+| `reburns`, slowest 1% | 60 | 6,424 | 8,782 | 11,843 | 19,828 | 5, 1,179, 57, 1,337 | 21, 3,997, 246, 8,319 |
+| a correction's lookup, typical | 10 | 1 | 7 | 15 | 33 | 4, 1, 1, 1 | 13, 11, 3, 7 |
+
+| an epoch, ms | waiting for its turn, which comes every 55 | half of the workers replied | 90% | two of every three | the catalog |
+|---|--:|--:|--:|--:|--:|
+| median | 52 | 10 | 17 | 21 | 11 |
+| slowest 1% | 93 | 43 | 50 | 79 | 50 |
+
+The feed's median was 0.11 s. Its p99 was 0.21 to 0.61 s in five minutes, and 2.0 and 7.6 s in two. No epoch was slow in those two, while the client's machine was in its kernel, growing its heap. So that was probably the client.
+
+The idlest 90% of the workers spent 52% of their core in Java and 10% in tunnels and other programs, lost 3% to the host, and were idle for 36%. The busiest was idle for 23%.
+
+**Why the last were last.** No group is hot for long any more. In any 15 s some group is full, and it is another one each time.
+
+1. The feed makes a query 60% dearer: about 300 ms of the workers' CPU, against 188 for 40 analysts without it. Merges and new burns have all three mirrors of a region rebuild rollups and join indexes at once.
+2. Admission then shrank to the pace of whichever group was slowest, which is the 3 s before the first task.
+3. Moves involved 81 of the 96 workers, and their takers' warm-up made those the next hot groups. Without moves the aged cluster answered 115, so they were not the main cause.
+4. The compilers took a quarter of the workers' CPU in the first two minutes. Later, tracing for the balancer took 4%, mostly reading keys from disk, and corrections 10%, partly rebuilding their index.
+5. Some worker made a full collection of 0.3 to 0.4 s every few seconds.
+
+On the aged cluster, 40 analysts got 206 queries a second with a p99 of 1.2 s. With joins that nobody tuned for they got 5.7 and 37 s, in a first run of 30 s of which the compilers took 29%.
+
+## The run on 400 workers
+
+**Question.** The feed is a quarter as dense on each of 400 workers, but a wide query waits for the last of 133 regions, and a gateway sends four times the tasks. Which of these decides at the full size?
