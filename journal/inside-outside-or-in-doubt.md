@@ -33,7 +33,15 @@ Each figure is the ratio of the tasks' CPU, by the median of three, on a machine
 | the nearest shapes | 1.1 |
 | points near points, within an hour | 0.9 |
 
-In `variety mix`, with 8 analysts and a core for each worker, this build and release 0.4 ran at the same time. In two warm minutes they answered 58 and 57 queries a second against 19 and 16. **So the aim was missed.**
+In `variety mix`, with 8 analysts and a core for each worker, this build and release 0.4 ran at the same time. The machine's load was 100 to 200, and this build has the same round's work on the star too.
+
+| | release 0.4 | now |
+|---|--:|--:|
+| queries a second in the first 75 s, the second and the third | 8.2, 21.2, 19.2 | 17.5, 59.9, 72.0 |
+| the p99 in the third | 10.1 s | 1.0 s |
+| Atlas's mix without loads, in two minutes | 263, 348 | 274, 333 |
+
+**So the aim was missed**, at 2.8 to 3.7 times when warm. Of 3,000 queries in turn, one took over a second: 1.4 s.
 
 ## What stands in the way
 

@@ -62,3 +62,4 @@ file into the buffer pool and to summarise its blocks. The second is within 13% 
 **Across borders.** [Indexes are now carried](shards-and-feeds.md) through a merge, but that gave up altogether if one shape crossed a border between two sources, or if there were over 4 million points.
 In a run on 96 machines, one worker so spent 27% of its time joining merged rows again, though all workers together spent 2%. Such a shape now has the union of its copies' pairs,
 and only one through which the merge draws a new border is joined anew. `JoinIndexTest` counts that; the gain was not timed.
+In the next run there, 4.6% of all workers' time still tested geometry in merges, but now for blocks that the *sources* lacked. That fits the first join of fed rows, which a merge pays in place of a query. Nothing counts whether some had been evicted.
