@@ -538,3 +538,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `ChangingTablesTest` | Its tombstones of giants had wrong home keys, since it read them from segments that are not their homes. One then deleted a shape in only one of its two segments, which no store can. | It is stricter: those deletions now take effect. |
 | `CrossingsTest` | It takes the matrix from `Contacts`, which replaced that of `Crossings`, and also compares unions and results with holes. | It is stricter. |
 | `TimeBucketsTest` | It moved with its class, and also reads times in other zones and through `to_char`. | It is stricter. |
+| `ProbeReachTest` | A signature changed. | Its checks are the same. |

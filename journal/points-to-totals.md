@@ -92,10 +92,10 @@ With `max`, `count(DISTINCT)` and a key by quarter it took 71 against 294, and `
 ## What is left
 
 1. `viewport`. Its profile is flat: grouping 19%, selecting and slots 14%, the joins of the slots 8%, pairing 10%. Keys that all come from the tuples could be grouped once for each tuple, and gathered.
-   Slots of one block whose shapes have equal outputs could be merged before the joins, by the `ShapeCodes` that rollups have.
+   Slots of one block whose shapes have equal outputs could be merged before the joins.
 2. Each pass allocates its array, and on a busy machine every store misses the cache. Reusing them through `Evaluator` and the coders is the way to 10 ns.
 3. Many groups. The top 10 of 700,000 groups takes 370 ms, in two hash tables and a shuffle file. Groups of a shape that lies within one task could be finished there, as `LocalKeyCounts` does for ids.
 4. `count(DISTINCT s.id)` of two million points takes 700 ms, since it becomes a grouping by those ids.
 5. A hash join with a small table above the star, and joins by distance or `&&` between stored tables, still make every pair.
-6. A subjoin still runs in each query, from the join indexes. Nothing keeps its lists, so `reburns` is as dear as it was. A rollup that joins burns directly is still spoiled by a load of burns.
+6. Subjoins and loads of burns were taken up by [rollups by large segments](rollups.md#rollups-by-large-segments).
 7. `SubjoinClasses`, `BlockTotals` and rollups were not each switched off to see whether they gain a tenth.

@@ -86,6 +86,9 @@ The key also named every segment of every side, so a load of burns spoiled any r
 - Slices of 32 consecutive tuples are also kept merged. General states cost several times more for a cell than the old arrays of longs did, and a range of three years now reads about 70 slices in place of 1,095.
 - A build counts nothing for `EXPLAIN ANALYZE`, since it reads hidden shapes. If it fails or grows too large, the task joins afresh.
 
+- **Two filtered columns** may have too many tuples. Then equalities stay in the cells and ranges are lifted, so each common species of `unprotected` gets rollups of its own: 22.9 ms became 4.8 for the commonest, and 8.0 became 5.1 for its mix.
+- **After a merge or a move**, a plan whose rollups have been read often rebuilds at once. A chunk whose build takes too long is split in eight, which only the tests have exercised.
+
 **What the tests found.** `RollupsUnderChangeTest` compares with the plain path while loads, deletions, policies, rims and segments change. At seed 22 it found that a subjoin which the gateway had broadcast brought the old rows into the join with the new ones. Since that mend, 600 seeds agree.
 
 **Wrong guesses.**
@@ -94,3 +97,23 @@ The key also named every segment of every side, so a load of burns spoiled any r
 - That small segments of points are cheap to join afresh. Their runtime filter ran the whole subjoin, to save reading a few blocks. Up to 32,768 points now only reduce the side.
 - That a rollup could stay valid while a rim has lost some keys. A load with lower ids may commit there later.
 
+
+**Figures.** `bench/one-worker` ran for 0.4 and for this design at the same time, on one core each, without the ahead-of-time cache, and with a load above 100 on 32 cores. Each is one run, in ms, and precedes the lifting of ranges.
+
+| | 0.4 | now | | 0.4 | now |
+|---|--:|--:|---|--:|--:|
+| `recolonisation` | 5.37 | 1.60 | `near_fires` | 3.20 | 2.43 |
+| `reburns` | 5.80 | 1.93 | `waterside` | 1.77 | 1.50 |
+| `exposed_parcels` | 2.97 | 2.13 | `species` | 1.07 | 1.07 |
+| `burned_reserves` | 1.83 | 1.27 | `land_use` | 1.40 | 1.53 |
+| `unprotected` | 6.77 | 4.90 | `viewport`, in a later run | 3.02 | 3.87 |
+
+The wide queries of the mix fell from 2.10 to 1.24 ms. The whole mix on one worker did not gain (363 and 347 queries a second), because there it is mostly `viewport`.
+
+**What stands in the way.**
+
+1. *Beside a feed*, 96 machines spent about 300 ms on a query, against 188 without. Tasks were 48% of a worker's samples. Building rollups took 4.5 to 9%, since all three copies of a merged segment build their own at once.
+   `near_fires`, which has no rollup and still probes other workers, took 5%, and tracing the keys that scans read took 3%.
+2. *Shapes in small segments are always joined afresh.* With 60 new burns over a city, `exposed_parcels` took 44 ms, where 0.4 took 7.5. The time is in pairing slots, and its cause is not known. It lasts until those burns are merged.
+3. `viewport` has no part that recurs, and is about 1.3 times as dear as in 0.4.
+4. `join/rollup` has about 2,000 lines and replaced about 1,150. No older special path was switched off to see whether it still gains a tenth.

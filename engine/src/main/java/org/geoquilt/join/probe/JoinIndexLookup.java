@@ -224,7 +224,7 @@ public final class JoinIndexLookup {
     if (probes.segment.onlyPoints()) {
       return PointSearch.keepOwn(new PointProbes.Stored(probes), found);
     }
-    PairOwners owners = new PairOwners(probes, geometries.scan, geometries.scan.ranges);
+    PairOwners owners = new PairOwners(probes, geometries.scan);
     return found.keep(
         pair -> {
           int probe = found.probes()[pair];

@@ -113,8 +113,10 @@ final class PlanHistory {
   /**
    * Whether a missing rollup should be built soon, as after a merge or a move. That is so while the
    * plan's others have paid for it, and while tasks overlap: many would scan before any had paid.
+   *
+   * @param mayBeCheap whether a scan may read few rows, so that overlapping ones show nothing
    */
-  boolean isInAHurry() {
-    return unspentReads >= READS_A_BUILD || scanning.get() > 0;
+  boolean isInAHurry(boolean mayBeCheap) {
+    return unspentReads >= READS_A_BUILD || (!mayBeCheap && scanning.get() > 0);
   }
 }

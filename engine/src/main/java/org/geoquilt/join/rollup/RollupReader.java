@@ -210,7 +210,7 @@ public final class RollupReader implements AutoCloseable {
       // Each value of a kept filter needs rollups of its own, so only one with many rows gets them.
       boolean paysByRows = plan.keepsFilter && segment.onlyPoints();
       int price = paysByRows ? search : PASSES_A_BUILD * pass;
-      int work = history.isInAHurry() ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
+      int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
       if (builtRows + (builtRows == 0 ? 0 : builder.get().pairs()) < MOST_WORK_A_TASK) {
         account.pay(work, price, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
       } else {
