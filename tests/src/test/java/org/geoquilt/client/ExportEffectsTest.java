@@ -43,6 +43,9 @@ class ExportEffectsTest {
               "-- select")) {
         assertThatThrownBy(() -> workspace.csv(text)).isInstanceOf(IllegalArgumentException.class);
       }
+      for (String text : List.of("SELECT 1 INTO made", "WITH one AS (SELECT 1) DELETE FROM kept")) {
+        assertThatThrownBy(() -> workspace.csv(text)).hasMessageContaining("read-only");
+      }
       assertThat(analyst.run("TABLE kept")).containsExactly("1");
     }
     assertThat(workspace.csv("/* a; /* b */ */ (SELECT $$;$$ || ';?'); -- c;\n;"))

@@ -103,6 +103,36 @@ class LargeFilesTest extends FileCases {
         null, workspace.request("t", path).reading(within("29,0,40,2")), "cannot be read");
   }
 
+  @Test
+  void testABoxDoesNotHideThatAFileWasCut() throws Exception {
+    String rows = "lon,lat,day\n1,1,2020-01-01\n50,50,";
+    String columns = "day date, geom geometry";
+    assertRefused(
+        columns,
+        workspace.request("t", file(rows + "2020-0")).reading(within("0,0,2,2")),
+        "cut short in line 3");
+    for (String whole : List.of("2020-01-02", "2020-0\n")) {
+      assertThat(loaded(columns, within("0,0,2,2"), "day", file(rows + whole)))
+          .containsExactly("2020-01-01");
+    }
+  }
+
+  /** The first hundred rows are read one by one, and so are the control for the others. */
+  @Test
+  void testEachFootprintKeepsItsOwnSystem() throws Exception {
+    String point = "010100000000000000000024400000000000004940";
+    String text =
+        IntStream.range(0, 400)
+            .mapToObj(row -> "10,50,%s,EPSG:%d\n".formatted(point, row % 200 == 50 ? 4230 : 4326))
+            .collect(Collectors.joining("", "lon,lat,footprintWKT,footprintSRS\n", ""));
+    assertThat(
+            loaded(
+                "geom geometry, footprintwkt geometry(Point, 4326), footprintsrs text",
+                text,
+                "DISTINCT footprintsrs, ST_X(footprintwkt) = 10"))
+        .containsExactly("EPSG:4230|f", "EPSG:4326|t");
+  }
+
   private static InputOptions within(String box) {
     return NO_HINTS.within(RowBox.parse(box));
   }

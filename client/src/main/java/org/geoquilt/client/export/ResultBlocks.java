@@ -53,6 +53,9 @@ final class ResultBlocks implements AutoCloseable {
         .unwrap(BaseStatement.class)
         .executeWithFlags(sql, QueryExecutor.QUERY_DESCRIBE_ONLY | QueryExecutor.QUERY_ONESHOT);
     try (ResultSet none = statement.getResultSet()) {
+      if (none == null) {
+        throw SingleQuery.noQuery();
+      }
       describe(none);
     }
     // The line break ends any comment.

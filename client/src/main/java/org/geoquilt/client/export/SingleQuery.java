@@ -36,9 +36,13 @@ final class SingleQuery {
           "give one query, and not " + statements.size() + " statements");
     }
     if (!START.matcher(withoutLeadingComments(statements.getFirst())).lookingAt()) {
-      throw new IllegalArgumentException("the command is read-only, and this is no query");
+      throw noQuery();
     }
     return statements.getFirst();
+  }
+
+  static IllegalArgumentException noQuery() {
+    return new IllegalArgumentException("the command is read-only, and this is no query");
   }
 
   /** Whether COPY takes the query, which {@link #of} has returned. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.client.read.Heading;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputRow;
 import org.geoquilt.client.read.ParsedRows;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
@@ -64,6 +65,11 @@ final class GuessedLoad {
           holds = guess.equals(inference.columns(srid));
         }
         attempt(() -> sending.accept(both.fitted));
+      }
+
+      @Override
+      public void unwantedEnd(InputRow row) {
+        attempt(() -> sending.unwantedEnd(row));
       }
     };
   }

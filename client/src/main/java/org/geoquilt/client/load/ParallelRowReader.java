@@ -48,6 +48,9 @@ final class ParallelRowReader<R> implements RowVisitor {
     Function<ParsedRows, R> task();
 
     void accept(R result);
+
+    /** See {@link RowVisitor#unwantedEnd}. The results of all earlier rows have been accepted. */
+    default void unwantedEnd(InputRow row) {}
   }
 
   private record Pending<R>(CompletableFuture<List<R>> results, long characters) {}
@@ -113,6 +116,12 @@ final class ParallelRowReader<R> implements RowVisitor {
           return results;
         },
         block.bytes());
+  }
+
+  @Override
+  public void unwantedEnd(InputRow row) {
+    finishAll();
+    stages.unwantedEnd(row);
   }
 
   private void startBatch() {

@@ -298,7 +298,7 @@ final class RowFitter {
   }
 
   /** It goes before anything else that is wrong with the row, for which it could be set aside. */
-  private void requireWhole(InputRow row) {
+  void requireWhole(InputRow row) {
     if (row.doubtful() < 0 || targets[row.doubtful()] < 0) {
       return;
     }

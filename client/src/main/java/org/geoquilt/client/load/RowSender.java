@@ -110,6 +110,11 @@ final class RowSender {
         fitted.texts.forEach(copy::add);
         onRows.accept(fitted.rows);
       }
+
+      @Override
+      public void unwantedEnd(InputRow row) {
+        fitter.requireWhole(row);
+      }
     };
   }
 

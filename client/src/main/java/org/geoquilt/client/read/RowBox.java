@@ -100,6 +100,8 @@ public record RowBox(double west, double south, double east, double north) {
     public void row(InputRow row) {
       if (keeps(row)) {
         visitor.row(row);
+      } else if (row.doubtful() >= 0) {
+        visitor.unwantedEnd(row);
       }
     }
 

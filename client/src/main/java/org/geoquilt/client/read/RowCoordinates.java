@@ -104,7 +104,12 @@ final class RowCoordinates {
         .orElseGet(() -> sridOf(systems, values));
   }
 
-  boolean systemVaries() {
+  /** Returns whether no other field of a row has a say in the system of any of its shapes. */
+  boolean hasOneSystem() {
+    return !systemVaries() && footprintSystem.isEmpty();
+  }
+
+  private boolean systemVaries() {
     return !systemsOfFootprints.isEmpty() || !keyed.isEmpty();
   }
 

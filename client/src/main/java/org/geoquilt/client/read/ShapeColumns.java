@@ -153,7 +153,7 @@ public record ShapeColumns(
     for (int at = 0; at < others + positions.size(); at++) {
       ordered.add(fields.get(fieldOf(at, others)));
     }
-    return ParsedRows.of(size, row, ordered, rivals.isEmpty() && !coordinates.systemVaries());
+    return ParsedRows.of(size, row, ordered, rivals.isEmpty() && coordinates.hasOneSystem());
   }
 
   /** Returns the file's field for a position in a row, in which the geometry's fields come last. */

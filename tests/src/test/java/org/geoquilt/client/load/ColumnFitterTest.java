@@ -75,6 +75,7 @@ class ColumnFitterTest {
               "seen",
               "2026-04-17T10:00:01.5",
               "2026-04-17 10:00:00+02",
+              "2026-04-17 10:00+02",
               "2026-04-17T10:00:00.1234567",
               "2026-04-17 24:00:00"),
           List.of(
@@ -151,6 +152,22 @@ class ColumnFitterTest {
           .isEqualTo(expected.stream().map(ColumnFitterTest::oneLineHigher).toList());
     }
     assertThat(copiedColumns).isGreaterThan(20);
+  }
+
+  /**
+   * The files above fit into one piece. Here records and line numbers go on from piece to piece.
+   */
+  @Test
+  void testCsvInSeveralPiecesEqualsCsvByRow() throws IOException {
+    List<Column> table = inferred(write(csv(0, 1 << 30, new Random(0)), OPTIONS));
+    String some = csv(0, 64, new Random(2));
+    String text = some + some.substring(some.indexOf('\n') + 1).repeat(20);
+    List<String> expected = outcome(write("\n" + text, OPTIONS), table, false, false);
+    InputFile file = write(text, OPTIONS);
+    assertThat(outcome(file, table, false, true))
+        .hasSizeGreaterThan(8000)
+        .isEqualTo(expected.stream().map(ColumnFitterTest::oneLineHigher).toList());
+    assertThat(copiedColumns).isGreaterThan(2);
   }
 
   @Test
