@@ -98,22 +98,23 @@ The key also named every segment of every side, so a load of burns spoiled any r
 - That a rollup could stay valid while a rim has lost some keys. A load with lower ids may commit there later.
 
 
-**Figures.** `bench/one-worker` ran for 0.4 and for this design at the same time, on one core each, without the ahead-of-time cache, and with a load above 100 on 32 cores. Each is one run, in ms, and precedes the lifting of ranges.
+**Figures.** `bench/one-worker` ran for 0.4 and for 439bb066 at the same time, on one core each, without the ahead-of-time cache, and with a load above 100 on 32 cores. Each kind was timed once, in ms. An earlier run differed by up to a third, and by 43% for `land_use`.
 
 | | 0.4 | now | | 0.4 | now |
 |---|--:|--:|---|--:|--:|
-| `recolonisation` | 5.37 | 1.60 | `near_fires` | 3.20 | 2.43 |
-| `reburns` | 5.80 | 1.93 | `waterside` | 1.77 | 1.50 |
-| `exposed_parcels` | 2.97 | 2.13 | `species` | 1.07 | 1.07 |
-| `burned_reserves` | 1.83 | 1.27 | `land_use` | 1.40 | 1.53 |
-| `unprotected` | 6.77 | 4.90 | `viewport`, in a later run | 3.02 | 3.87 |
+| `recolonisation` | 6.00 | 2.17 | `near_fires` | 2.83 | 2.43 |
+| `reburns` | 5.83 | 1.53 | `waterside` | 1.53 | 1.23 |
+| `exposed_parcels` | 3.37 | 1.67 | `land_use` | 1.27 | 0.87 |
+| `burned_reserves` | 1.60 | 1.23 | `species_records` | 1.17 | 1.33 |
+| `unprotected` | 6.30 | 4.87 | `viewport` | 2.43 | 3.23 |
 
-The wide queries of the mix fell from 2.10 to 1.24 ms. The whole mix on one worker did not gain (363 and 347 queries a second), because there it is mostly `viewport`.
+By the mix's weights, the queries other than `viewport` fell from 2.09 to 1.23 ms, and they are what costs on many workers. The whole mix on one worker did not gain (317, 366 and 372 queries a second, against 336, 311 and 376 now).
+Beside late loads it rose from 176 to 250.
 
 **What stands in the way.**
 
 1. *Beside a feed*, 96 machines spent about 300 ms on a query, against 188 without. Tasks were 48% of a worker's samples. Building rollups took 4.5 to 9%, since all three copies of a merged segment build their own at once.
    `near_fires`, which has no rollup and still probes other workers, took 5%, and tracing the keys that scans read took 3%.
-2. *Shapes in small segments are always joined afresh.* With 60 new burns over a city, `exposed_parcels` took 44 ms, where 0.4 took 7.5. The time is in pairing slots, and its cause is not known. It lasts until those burns are merged.
+2. *Shapes in small segments are always joined afresh.* With 60 new burns over a city, `exposed_parcels` once took 44 ms, where 0.4 took 7.5. The time is in pairing slots, and its cause is not known. In a later run, after the same loads and a restart, the two took 7.0 and 6.6 ms.
 3. `viewport` has no part that recurs, and is about 1.3 times as dear as in 0.4.
 4. `join/rollup` has about 2,000 lines and replaced about 1,150. No older special path was switched off to see whether it still gains a tenth.

@@ -132,6 +132,31 @@ class RimsTest {
     }
   }
 
+  /** The copies must catch up from other mirrors, and later from one that has missed changes. */
+  @Test
+  void testChangesWhileANeighbourIsDown() throws SQLException {
+    warmUp();
+    for (int round = 0; round < 4; round++) {
+      String worker = "worker-" + (3 + round / 2 * 5);
+      if (round % 2 == 0) {
+        cluster.kill(worker);
+      } else {
+        cluster.start(worker);
+      }
+      int lost = round;
+      insert("ponds", ponds, 40);
+      analyst.run("DELETE FROM plots WHERE id % 50 = " + lost);
+      plots.removeIf(plot -> plot.id % 50 == lost);
+
+      List<String> expected = expected();
+      for (int asking = 0; asking < 6; asking++) {
+        assertThat(answers(analyst)).as("in round %d", round).isEqualTo(expected);
+      }
+    }
+    warmUp();
+    assertThat(answers(analyst)).isEqualTo(expected());
+  }
+
   @Test
   void testInsertionsExtendTheCopies() throws SQLException {
     try (SqlClient earlier = new SqlClient(cluster.connect())) {
