@@ -80,6 +80,7 @@ Each row is one run with the same traffic, on a heavily shared machine. Writes w
 
 The hot loops are compiled by then, and 85% of the Java samples are in C2's code. But real traffic still brings about 7 s of compiling, and at equal priority that takes half the core just when the tasks need all of it.
 So a node of one or two processors lowers C2's priority when its rehearsal has ended (`CompilerPriority`). The runs above did that with `renice`. It cannot be undone without privileges, so on a core that is never idle, code that the rehearsal missed waits five times as long for C2.
+Atlas's mix did not show that. Eight analysts without think time got 151, 203, 225, 247, 246 and 259 queries a second in six spells of 15 s, against 113, 213, 261, 235, 247 and 249 at equal priority. Other joins were not tried.
 
 ## What it costs
 

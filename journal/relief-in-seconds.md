@@ -75,6 +75,9 @@ It had the first versions of these rules: a move after 30 s, 32 places, and a li
 | A task of 8 ms of CPU was stalled for 37 to 50. | A query's age included its wait at the door, so every new task counted as overdue, and passed the older ones for its first 2 ms. | The age leaves that wait out. |
 | The compilers had 15 to 20% of every core in the first minute, and 3 to 5% in the fourth. | | [They give way](dress-rehearsal.md#the-compiler-gives-way). |
 
+Later in that run, with moves forbidden, Peak got 115 queries a second against 133, so moves were not what held it back. Tracing took 4% of all workers' CPU and 8% of the busiest's, since it read a point's coordinates and id from disk for every block.
+A large segment is now traced by the keys of its runs, and nothing is traced while moves are forbidden. That was not timed.
+
 The causes in the third and fourth rows are from reading. Why all mirrors of one group were dear for 10 to 20 s at a time was not found; rollups that a late load of burns outdates are the suspect.
 
 ## The heap

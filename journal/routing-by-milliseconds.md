@@ -73,4 +73,21 @@ The same 18 cores held scale 0.027, with 40 analysts and no writes. Each row is 
 **Many cores are not dearer as such.** No lock of the scheduler, the buffer pool or the cache stood out in the profiles. With 2 GiB, six times the rows seem not to fit: 5% of the samples searched trees, against none on the small workers, and `land_use` cost 73 ms against 7.
 With 12 GiB, a minute after the load, over 14% of the samples still built rollups, and the worker was still merging. Why it began twenty times slower is **not known**. It was also the first run on a fresh virtual machine, whose memory is dear to touch.
 One suspect is that `Amortized` lets other tasks pay for, and begin, a value that one is building; a guard against that was written, and not timed at this size. Repeat that row first, with a profile of its first 25 s.
-The task for each idle core and a worker of 24 cores were not timed.
+### Again, at ef727d1d
+
+`bench/cores` ran once on a quiet machine, at scale 0.027 with seed 4821 and 2 GiB of heap for each core. It checks three answers for each shape. The spells last 20 s, and follow the load at once.
+
+| | whole processes, ms a query | queries a second |
+|---|---|---|
+| 3 workers of six cores, which ran first | **1,197**, 18.7, 12.8 | 18, 862, 1,292 |
+| 18 of one core | 60, 19.6, 15.3 | 309, 856, 1,044 |
+| 1 of 24 cores | 9.7, 6.8, 6.8 | 1,010, 1,799, 1,944 |
+
+So a warm worker of many cores is cheaper than small ones, and the 46 ms against 32 were of a start that had not ended. **That start is still unexplained.** [One build at a time](herds-of-scans.md) did not mend it.
+It was again the first run on a fresh virtual machine, and the lone worker, which holds the same rows, did not have it. The suspects are that machine's untouched memory, and a warm-up that builds indexes on one thread and ends after a minute, though each of these workers holds 3.6 times a mirror's rows. Run that shape second, with a profile.
+
+## What a task and a query cost beside their joins
+
+These were measured and left alone. One worker with three shares under a third of Peak was 65% busy. Of its core, tasks took 44%, the compilers 7, calls 5, the feed's log and merges 4, and the collector 2.
+Within the tasks, making each table's view after every epoch took 3% of the core, a third of it in checks that the files are still there, and encoding results about 2%. No method had over 2%, apart from calls through interfaces at 3%.
+On 96 machines a gateway spent 14 to 29 ms on a wide query under overload, and on 400 an earlier build spent 6 to 29. Peak's 140 wide queries a second so need at most four of the 32 cores.

@@ -146,10 +146,14 @@ final class Balancer {
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
   }
 
+  static boolean followsWork(Catalog catalog) {
+    return catalog.note(FOLLOWS_WORK).orElse(1L) != 0;
+  }
+
   /** Moves shards off the regions that have been hot, unless anything else is going on. */
   void follow(HotRegions hotRegions) {
     Optional<MeasuredWork> work = hotRegions.due(catalog.layout());
-    if (work.isEmpty() || catalog.note(FOLLOWS_WORK).orElse(1L) == 0) {
+    if (work.isEmpty() || !followsWork(catalog)) {
       return;
     }
     Snapshot snapshot = look();

@@ -158,7 +158,8 @@ public final class Controller implements AutoCloseable {
         catalog.members().workers().stream().filter(fanOut::isPresent).map(Member::name).toList();
     // A report is cheap, and an overload must be noticed soon.
     if (interval.isDue(workers.size() / 4)) {
-      WorkReport.Request request = new WorkReport.Request(hotRegions.wantsTraces());
+      WorkReport.Request request =
+          new WorkReport.Request(hotRegions.wantsTraces() && Balancer.followsWork(catalog));
       hotRegions.hear(
           catalog.layout(),
           fanOut.each(

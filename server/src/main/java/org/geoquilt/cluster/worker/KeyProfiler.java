@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.WorkProfile;
 
@@ -53,6 +54,16 @@ final class KeyProfiler {
     this.cores = cores;
   }
 
+  /**
+   * A point's own key is made from three columns that the task may not need, and reading them for
+   * each block emptied the buffer pool. A small segment's runs are too few to stand for its rows.
+   */
+  private static long keyNear(Segment segment, int row) {
+    return segment instanceof SegmentFile file && file.rows() >= MOST_RESOLUTION * Segment.RUN_ROWS
+        ? file.runKey(row / Segment.RUN_ROWS)
+        : segment.homeKey(row);
+  }
+
   /** One task's samples. */
   private static final class Trace implements WorkTrace {
     private static final long NOWHERE = -1;
@@ -83,7 +94,7 @@ final class KeyProfiler {
       if (key == NOWHERE || System.nanoTime() - chargedAt >= STEP_NANOS) {
         charge();
       }
-      key = segment.homeKey(row);
+      key = keyNear(segment, row);
     }
 
     @Override

@@ -17,9 +17,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What workers tell the controller, and the controller tells an operator, of their work. */
 class WorkTracingTest {
-  /** One block holds all the rows, and only a quarter of them, in the south-west, are dear. */
+  /**
+   * Only rows in the south-west are dear. The spots are one block, and the many are traced by runs.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"spots s", "spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)"})
+  @ValueSource(
+      strings = {"spots s", "spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)", "many s"})
   void testTracesFindTheDearRowsOfOneBatch(String from) throws SQLException {
     String query =
         "SELECT count(*), count(CASE WHEN dear THEN ST_Buffer(s.geom, 1, 500) END) FROM " + from;
@@ -29,6 +32,8 @@ class WorkTracingTest {
           """
           CREATE TABLE spots AS SELECT x < 16 AND y < 16 AS dear, ST_Point(x + 0.5, y + 0.5) AS geom
           FROM generate_series(0, 31) x, generate_series(0, 31) y;
+          CREATE TABLE many AS SELECT x < 128 AND y < 128 AND (x + y * 3) % 64 = 0 AS dear, ST_Point(x / 8.0, y / 8.0) AS geom
+          FROM generate_series(0, 255) x, generate_series(0, 255) y;
           CREATE TABLE zones AS SELECT ST_MakeEnvelope(x, 0, x + 8, 32) AS geom FROM generate_series(0, 24, 8) x
           """);
       List<String> answer = sql.run(query);
