@@ -81,10 +81,10 @@ The key also named every segment of every side, so a load of burns spoiled any r
 - **Loads.** Cells have only a side's *old* rows: those whose ids are at most the greatest in its large segments. The others are joined afresh, with `row id > X` in the plan. An id is the same in every segment and on every worker, so that divides giants and remote probes correctly.
   Dividing by segments was my first plan. It counts a giant twice if one copy is in a kept segment and another is not.
 - **Borders.** Cells have only the probing shapes that lie within the worker's keys and [rims](rims.md), and the build may ask no other worker. The keys held are part of the rollup's key.
-- **Deletions.** A task looks whether each pivot shape is live, which also applies a policy on that table. Rows of the scanned chunk that differ from the build's go through the same joins, as a correction. It is negated for counts and sums of integers.
+- **Deletions.** A task looks whether each pivot shape is live. A policy on that table [stays in the cells](bugs/rollups-compute-on-hidden-shapes.md). Rows of the scanned chunk that differ from the build's go through the same joins, as a correction. It is negated for counts and sums of integers.
   A `min` cannot forget a row, so that rollup is dropped, but only if the deleted row had any pair. A deletion in another side changes the key.
 - Slices of 32 consecutive tuples are also kept merged. General states cost several times more for a cell than the old arrays of longs did, and a range of three years now reads about 70 slices in place of 1,095.
-- A build counts nothing for `EXPLAIN ANALYZE`, since it reads hidden shapes. If it fails or grows too large, the task joins afresh.
+- A build counts nothing for `EXPLAIN ANALYZE`, since it reads deleted shapes. If it fails or grows too large, the task joins afresh.
 
 - **Two filtered columns** may have too many tuples. Then equalities stay in the cells and ranges are lifted, so each common species of `unprotected` gets rollups of its own: 22.9 ms became 4.8 for the commonest, and 8.0 became 5.1 for its mix.
 - **After a merge or a move**, a plan whose rollups have been read often rebuilds at once. A chunk whose build takes too long is split in eight, which only the tests have exercised.

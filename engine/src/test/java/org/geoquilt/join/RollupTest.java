@@ -16,6 +16,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
@@ -27,6 +28,7 @@ import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.Amortized;
 import org.geoquilt.storage.Segment;
@@ -101,6 +103,40 @@ class RollupTest {
 
     assertThat(count(">=", 0)).isEqualTo(POINTS * 2 / 3);
     assertThat(worker.counts).containsKey("rollup");
+  }
+
+  /** The build would fail, and leave no rollup, if it divided by the first area's code of 0. */
+  @Test
+  void testBuildComputesNothingOfHiddenShapes() {
+    makeTwoAreas();
+    Scan open = scan(2);
+    Expr policy = Scan.sealed(call(">", code(0), integer(0)));
+
+    assertThat(sumOverAreas(new Scan(2, Scan.CONCEALED, open.columns(), open.types(), policy), 0))
+        .isEqualTo(POINTS);
+    assertThat(worker.counts).containsEntry("rollup", (long) POINTS);
+  }
+
+  /** A text can take any time to make, so a timeout would tell what a deleted shape had. */
+  @Test
+  void testBuildMakesNoTextOfDeletedShapes() {
+    delete(2, makeTwoAreas().subList(0, 1));
+
+    assertThat(sumOverAreas(scan(2), 0)).isEqualTo(POINTS);
+    assertThat(worker.counts).containsEntry("rollup", (long) POINTS);
+  }
+
+  /** This is the control of the two tests above. */
+  @Test
+  void testRollupOfTextsFollowsDeletedShapes() {
+    List<Geometry> areas = makeTwoAreas();
+    for (int deleted : new int[] {1, 0, 2, 1}) {
+      delete(2, areas.subList(0, deleted));
+      worker.counts.clear();
+
+      assertThat(sumOverAreas(scan(2), 1)).isEqualTo((2L - deleted) * POINTS);
+      assertThat(worker.counts).containsEntry("rollup", (2L - deleted) * POINTS);
+    }
   }
 
   /** Each scan begins when the one before it has read a block. */
@@ -186,36 +222,75 @@ class RollupTest {
         .toList();
   }
 
+  /** Both hold all the points, and their codes are 0 and 1. */
+  private List<Geometry> makeTwoAreas() {
+    List<Geometry> areas =
+        List.of(
+            Geometries.factory(0).toGeometry(new Envelope(-1, 3, -1, 3)),
+            Geometries.factory(0).toGeometry(new Envelope(-2, 4, -2, 4)));
+    tables.removeLast();
+    addTable(2, areas);
+    return areas;
+  }
+
   private void deleteFirst(int rows) {
+    delete(1, points.subList(0, rows));
+  }
+
+  private void delete(long table, List<Geometry> first) {
     Segment names =
-        TestSegments.tombstones(
-                9, LongStream.range(0, rows).toArray(), presences(points.subList(0, rows)))
+        TestSegments.tombstones(9, LongStream.range(0, first.size()).toArray(), presences(first))
             .covering(KeyRanges.ALL);
     worker.tables.put(
-        1L,
+        table,
         new TableSegments(
-            KeyRanges.ALL, worker.tables.get(1L).rows(), List.of(new Split(names, KeyRanges.ALL))));
+            KeyRanges.ALL,
+            worker.tables.get(table).rows(),
+            List.of(new Split(names, KeyRanges.ALL))));
   }
 
   /** Counts the points in the area whose code compares so with a number. */
   private long count(String comparison, long code) {
-    Expr filter =
-        call(
-            comparison,
-            new Expr.Input(RandomTable.N, Type.INTEGER),
-            new Expr.Constant(code, Type.INTEGER));
+    Plan some = new Filter(scan(1), call(comparison, code(0), integer(code)));
+    return total(
+        joined(some, scan(2)),
+        new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT));
+  }
+
+  /** Adds 1 for each pair, by way of a text and a division by the area's code plus a number. */
+  private long sumOverAreas(Scan areas, long added) {
+    Plan pairs = joined(scan(1), new Filter(areas, call("<", code(0), integer(9))));
+    Expr digit = call("/", call("%", code(0), integer(10)), call("+", code(WIDTH), integer(added)));
+    Plan rows =
+        PlanBuilder.append(pairs, List.of(call("length", Expressions.cast(digit, Type.TEXT))));
+    return total(
+        rows, new AggregateCall("sum", List.of(2 * WIDTH), false, -1, List.of(), Type.BIGINT));
+  }
+
+  private static Plan joined(Plan points, Plan areas) {
     Expr meets =
         call(
             "st_intersects",
             new Expr.Input(WIDTH + RandomTable.GEOMETRY, Type.GEOMETRY),
             new Expr.Input(RandomTable.GEOMETRY, Type.GEOMETRY));
-    Plan joined = new Join(JoinKind.INNER, new Filter(scan(1), filter), scan(2), meets);
-    AggregateCall rows = new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT);
+    return new Join(JoinKind.INNER, points, areas, meets);
+  }
+
+  /** Returns 0 for NULL. */
+  private long total(Plan rows, AggregateCall call) {
     Plan plan =
         Optimizer.plan(
-            new Aggregate(joined, List.of(), List.of(rows)),
+            new Aggregate(rows, List.of(), List.of(call)),
             new Snapshot(1, tables, Layout.UNPLACED));
-    return Long.parseLong(worker.answer(plan).getFirst().replaceAll("\\D", ""));
+    return Long.parseLong("0" + worker.answer(plan).getFirst().replaceAll("\\D", ""));
+  }
+
+  private static Expr code(int firstColumn) {
+    return new Expr.Input(firstColumn + RandomTable.N, Type.INTEGER);
+  }
+
+  private static Expr integer(long value) {
+    return new Expr.Constant(value, Type.INTEGER);
   }
 
   private static Scan scan(long id) {

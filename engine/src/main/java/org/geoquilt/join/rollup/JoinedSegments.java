@@ -61,9 +61,16 @@ final class JoinedSegments {
   /** The keys at which shapes that probe find all their matches. */
   private final KeyRanges region;
 
+  /**
+   * The edge whose deleted rows the cells have too, so that a deletion spoils no rollup. It is the
+   * pivot, unless a slow expression could tell by a timeout what those rows were.
+   */
+  private final int withDeletedRows;
+
   JoinedSegments(RollupPlan plan, JoinContext task) {
     this.plan = plan;
     this.task = task;
+    withDeletedRows = plan.cellRows.isCheap() ? plan.pivot : RollupPlan.NONE;
     KeyRanges held = KeyRanges.ALL;
     for (JoinEdge edge : plan.chain.edges()) {
       int position = sides.size();
@@ -73,7 +80,9 @@ final class JoinedSegments {
       for (Split split : side.splits) {
         // Each task looks whether the pivot's rows are live.
         DeletedRows dead =
-            position == plan.pivot ? StoredTable.ofOtherVersions(split) : side.table.deleted(split);
+            position == withDeletedRows
+                ? StoredTable.ofOtherVersions(split)
+                : side.table.deleted(split);
         keys.add(
             new SplitKey(
                 position,
@@ -193,7 +202,7 @@ final class JoinedSegments {
         chain = chain.withEdge(edge, JoinChain.withRowIds(chain.edges().get(edge), "<=", id));
       }
       Scan scan = JoinChain.sideOf(chain.edges().get(edge)).scan();
-      if (edge == plan.pivot) {
+      if (edge == withDeletedRows) {
         restricted = restricted.restricting(scan, SegmentScan::withDeletedRows);
       } else if (edge == plan.bridge) {
         restricted = restricted.restricting(scan, each -> ofBridge(each, true));

@@ -307,8 +307,9 @@ final class RollupPlan {
   }
 
   /**
-   * Takes the filter and the subjoin from the pivot, and adds the id of its row to the columns.
-   * Returns null if the cells would read what the subjoin gives.
+   * Takes the filter and the subjoin from the pivot, and adds the id of its row to the columns. A
+   * policy stays, since no expression may see a hidden row. Returns null if the cells would read
+   * what the subjoin gives.
    */
   private JoinChain withBarePivot(JoinChain rows, int idColumn) {
     BitSet read = PlanBuilder.inputs(rows.columns());
@@ -329,8 +330,8 @@ final class RollupPlan {
     outputs.add(new Expr.Input(width, Type.BIGINT));
     IntUnaryOperator moved = column -> column < end ? column : column + 1;
     List<JoinEdge> edges = new ArrayList<>(rows.edges());
-    Scan unfiltered = JoinChain.withRowId(side.scan(), Expr.TRUE);
-    edges.set(pivot, edges.get(pivot).withSide(JoinChain.leaf(side, unfiltered, outputs)));
+    Scan bare = JoinChain.withRowId(side.scan(), side.scan().guard().orElse(Expr.TRUE));
+    edges.set(pivot, edges.get(pivot).withSide(JoinChain.leaf(side, bare, outputs)));
     for (int later = pivot + 1; later < edges.size(); later++) {
       edges.set(later, edges.get(later).renumber(moved));
     }
