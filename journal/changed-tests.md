@@ -539,3 +539,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `CrossingsTest` | It takes the matrix from `Contacts`, which replaced that of `Crossings`, and also compares unions and results with holes. | It is stricter. |
 | `TimeBucketsTest` | It moved with its class, and also reads times in other zones and through `to_char`. | It is stricter. |
 | `ProbeReachTest` | A signature changed. | Its checks are the same. |
+| `CatalogSpaceTest`, `LoadRecordsTest`, `PinsWithoutWritesTest` | Admission no longer waits, so the refusal with 53400 is asked of the wait itself. The other two follow new parameters. | They are as strict. |

@@ -35,3 +35,35 @@ A small load that an epoch declines takes a turn too, and so never races.
 
 The simulation now runs the real `CommitSchedule`, where it had a loop of its own, and every load of every run goes through it. Requests, grants and ends of turns are lost or late. Holders are paused for up to 2.5 s or wrongly taken for silent, and committers are deposed, doubled and restarted under them.
 A sixth of a feed's loads are now large, and every tenth seed runs a large deletion with slow searches against 24 small ones. `TurnsTest` checks the order itself, in simulated time.
+
+Nine bugs were planted for this, and each was caught.
+
+| planted bug | caught by |
+|---|---|
+| a load checks its label only before its turn | seed 0: a label loaded twice |
+| it trusts its turn, and does not check that its search still holds | seed 11: two loads deleted one row |
+| it counts its replicas by the layout from before its turn | seed 0: a tile was entrusted to fewer than two replicas |
+| a turn whose end is lost never ends | seed 3: a load waited for ever |
+| epochs ignore a turn; turns pass the epochs that are ready; a search holds back nobody, or everybody; a turn does not grow | `TurnsTest`, through `faults/planted/tests.sh turns` |
+
+An independent check found that an epoch waited up to 15 s for room in a full catalog, on the thread that grants turns. A `DROP TABLE`, which makes room, took 12.9 s behind it.
+Nothing now waits for room inside an epoch or a turn: the sender does, after the verdict `NoRoom`.
+
+## Why a starved feed ended only 79 writes
+
+[An earlier run](check-of-the-one-committer.md) of `faults/feed --editors --episodes committer_is_paused` passed with 79 writes. **The pauses were not the cause.** These runs had its seed, and each was made once. The control is the same episode without its signals.
+
+| build | cores for the 10 nodes | writes, and the slowest: with pauses | control |
+|---|---|--:|--:|
+| with turns | 18, at a load average of 85 | 580, 11 s | |
+| before turns | 1 | 47, 163 s | 46, 170 s |
+| with turns | 1 | 50, 183 s: **failed**, since two clients heard nothing for 180 s | 41, 163 s; 41, 154 s |
+| with turns, and loads that stay in epochs | 1 | 44, 128 s; 39, 136 s | 41, 132 s |
+
+On one core the role moves every 4 to 15 s without any fault, because a call for a lock fails or takes over 3 s. Each move puts the loads in flight in doubt, and each doubt fences all the others.
+A load that had had eight such verdicts committed by itself. So after three or four moves all 35 writers did, one version every 3 s, each with a part and probes of its own.
+
+Only outdated checks now count towards those eight, since a turn cures nothing else. A load stays in epochs for 64 attempts, and the feed then came back in epochs of several loads. **That did not cure the collapse.** The moves remain, and the first minute commits almost nothing.
+
+- **A wrong guess.** I took the moves for verdicts of "unfit", and let the least length of a term double. A trace then showed that none was. The commit 89c3f256, which is not in the product, has that, and also repeats a call that has only timed out. The runs of the last row had it too, and the role moved as often.
+- **Left.** A failed call should not depose a gateway that answers its probes. A token for each sender would keep one doubt from fencing the loads of other gateways.

@@ -51,7 +51,7 @@ A load still commits alone if its table was altered, a sequence was restarted, o
 An epoch read the head, the labels, the counter of ids, the head again, the claim of priority, the head a third time, the token and the catalog's flag of crowding. It wrote its lease and its commit.
 
 - One request now reads all of that (`EpochState`). The commit uses the same state if that is under 20 ms old and this node has seen no later version, since the compare-and-set covers it. Otherwise it reads once more.
-- The commit's transaction also opens the next epoch's lease (`SpareLease`). That is used only if nobody has taken an id since, so rows that are written later still sort later. It is dropped after 5 s without a load.
+- The commit's transaction also opens the next epoch's lease (now `SpareLeases`). That is used only if nobody has taken an id since, so rows that are written later still sort later. It is dropped after 5 s without a load.
 - Each table's log is encoded once for a round, and travels as an attachment, so a connection carries it again only when it has changed. Leaving unchanged tables out of the probe would save the worker's look-ups too. But a worker can lose a segment between two epochs, and only its answer may prove otherwise.
 
 So an epoch that follows another makes two or three round trips, one of them a write, where it made ten with two writes. An epoch that overlaps another still writes its own lease.
@@ -85,7 +85,7 @@ The commit daf26103, which is not in the product, tolerates an unfit committer f
 | now | 21.3; 50 | 23.6; 69 | 23.6; 63 | 18.3; 47 |
 
 So the round trips gain 2 to 4 ms there, and the floor of 5 ms is far off. The three changes were not timed apart, and the new build has other changes too. A load's own statement takes two snapshots, and the worker's sync and the catalog's are still in series.
-Why a load takes 0.16 to 0.27 s on many machines is not answered. It needs a cluster: time each step of an epoch on 96 machines, with and without queries. Under a feed, half the wait is `EpochPacing`'s 55 ms, which this leaves alone.
+Why a load takes 0.16 to 0.27 s on many machines was [answered later](round-trips-of-a-load.md). It needs a cluster: time each step of an epoch on 96 machines, with and without queries. Under a feed, half the wait is `EpochPacing`'s 55 ms, which this leaves alone.
 
 **Wrong verdicts.** The cluster of `stalls` ran for six minutes on 18 cores with a load average of 80 to 130. Its gateways took another for silent 12 times without a fault, for 0.25 to 1.0 s, and two observers often reported the same pause. None of these reached the 1.2 s that costs locks.
 On quiet cores, three clusters ran for over two minutes each, from cold, without a wrong verdict. Each one is logged as "was taken for silent". Ten minutes of Peak were not counted.
