@@ -36,6 +36,9 @@ The epochs of two runs of Peak on 96 machines, in ms. The second build has other
 The feed's median was 0.11 s, and its p99 0.21 to 0.25 s in calm minutes.
 In two minutes of a move its worst waits were 3.4 and 8.8 s. No load then waited over 0.7 s at the committer, which went on with 17 epochs a second. The client's machine spent 200% in the kernel for those 40 s, as it had when it first touched its heap, so the client is the likely cause. No run has confirmed that.
 
+**A lone writer** sent labelled loads of 20 points to one coordinator, gateway and worker, which shared two cores with it. The builds ran by turns, 300 loads each after 2,000. The median was 23.1, 23.2 and 23.7 ms before, and 21.4, 20.3 and 19.6 ms after.
+So it gains a tenth, and the floor of 5 ms is still far off. Its round trips are short, and its time was not profiled again.
+
 ## What stands in the way
 
 - **The pacing** is half of what remains: a load waits 27 ms on average and 55 at most. A shorter interval costs every worker more syncs, and every query more segments.

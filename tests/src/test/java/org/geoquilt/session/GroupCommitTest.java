@@ -208,7 +208,8 @@ class GroupCommitTest {
             return;
           }
           try {
-            Uninterruptibles.awaitUninterruptibly(begun, Duration.ofMinutes(1));
+            assertThat(Uninterruptibles.awaitUninterruptibly(begun, Duration.ofMinutes(1)))
+                .isTrue();
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
             client.run("DROP TABLE junk");
           } finally {
