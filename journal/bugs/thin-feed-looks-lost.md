@@ -7,4 +7,4 @@ When all four were deleted, the checker saw no row of the load, and concluded th
 
 **Fix.** A load has at least five rows. Only a thinning of 17 or more is affected, and the checker is unchanged.
 
-**Test.** `FeedTest.testThinnestLoadsHaveARowThatNoCorrectionDeletes`.
+**Test.** `ThinFeedTest.testThinnestLoadsHaveARowThatNoCorrectionDeletes`.

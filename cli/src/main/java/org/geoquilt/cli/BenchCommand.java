@@ -18,7 +18,7 @@ import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.peak.AnswerChecker;
 import org.geoquilt.bench.placement.PlacementBenchmark;
-import org.geoquilt.bench.timeline.Timeline;
+import org.geoquilt.bench.timeline.TimeReport;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.RowSource;
 import picocli.CommandLine.Command;
@@ -155,7 +155,7 @@ final class BenchCommand implements Callable<Integer> {
       @Parameters(paramLabel = "FILE", arity = "1..*", description = "A recording.")
           List<Path> files)
       throws IOException {
-    Timeline timeline = new Timeline(System.out);
+    TimeReport timeline = new TimeReport(System.out);
     for (Path file : files) {
       timeline.read(file, Instant.ofEpochSecond(from), Instant.ofEpochSecond(to));
     }

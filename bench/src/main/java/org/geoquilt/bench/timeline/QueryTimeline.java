@@ -47,12 +47,12 @@ record QueryTimeline(
     static Attempt meanOf(List<Attempt> all) {
       return new Attempt(
           "",
-          Sample.mean(all, Attempt::sent),
-          Sample.mean(all, Attempt::answered),
-          Sample.mean(all, Attempt::queued),
-          Sample.mean(all, Attempt::cpu),
-          Sample.mean(all, Attempt::stalled),
-          Sample.mean(all, Attempt::delegated));
+          Quantiles.mean(all, Attempt::sent),
+          Quantiles.mean(all, Attempt::answered),
+          Quantiles.mean(all, Attempt::queued),
+          Quantiles.mean(all, Attempt::cpu),
+          Quantiles.mean(all, Attempt::stalled),
+          Quantiles.mean(all, Attempt::delegated));
     }
   }
 
@@ -61,11 +61,11 @@ record QueryTimeline(
       double elapsed, List<Attempt> answered, int givenUp, double workersCpu, double gatewayCpu) {
     List<Attempt> inOrder =
         answered.stream().sorted(Comparator.comparingDouble(Attempt::answered)).toList();
-    int most = Sample.rank(inOrder.size(), 0.9);
+    int most = Quantiles.rank(inOrder.size(), 0.9);
     return new QueryTimeline(
         elapsed,
         inOrder.stream().mapToDouble(Attempt::sent).min().orElseThrow(),
-        inOrder.get(Sample.rank(inOrder.size(), 0.5)).answered(),
+        inOrder.get(Quantiles.rank(inOrder.size(), 0.5)).answered(),
         inOrder.get(most).answered(),
         Attempt.meanOf(inOrder.subList(0, most + 1)),
         inOrder.getLast(),

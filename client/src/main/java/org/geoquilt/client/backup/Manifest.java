@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -128,14 +129,28 @@ public record Manifest(
       String table, String file, long count, String sha256, boolean numbered, Kind kind) {
     /** What an entry says of its table's rows. */
     public enum Kind {
-      STORED,
+      STORED("STORED"),
       /** The file's lines are the ids of rows in earlier backups, which the table has lost. */
-      REMOVED,
+      REMOVED("REMOVED"),
       /**
        * The table has so many rows in the earlier backup. In place of a file stands the name of a
        * snapshot there, or nothing for that backup's own version.
        */
-      INHERITED
+      INHERITED("INHERITED");
+
+      /** The manifest holds this word, which must outlive any renaming of the constant. */
+      private final String word;
+
+      Kind(String word) {
+        this.word = word;
+      }
+
+      private static Kind of(String word) {
+        return Arrays.stream(values())
+            .filter(kind -> kind.word.equals(word))
+            .findAny()
+            .orElseThrow(() -> new IllegalArgumentException("unknown kind of rows: " + word));
+      }
     }
 
     static Rows inherited(String table, String snapshot, long count) {
@@ -252,7 +267,7 @@ public record Manifest(
               .put("sha256", each.sha256)
               .put("numbered", each.numbered);
       if (each.kind != Rows.Kind.STORED) {
-        file.put("kind", each.kind.name());
+        file.put("kind", each.kind.word);
       }
     }
     labels.stream().map(SavedLabel::label).forEach(backup.putArray("labels")::add);
@@ -300,7 +315,7 @@ public record Manifest(
                     each.path("count").asLong(),
                     text(each, "sha256"),
                     each.path("numbered").asBoolean(),
-                    Rows.Kind.valueOf(each.path("kind").asText(Rows.Kind.STORED.name())))),
+                    Rows.Kind.of(each.path("kind").asText(Rows.Kind.STORED.word)))),
         list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
         list(backup.path("audit"), row -> list(row, JsonNode::asText)),
         list(backup.path("dependencies"), row -> list(row, JsonNode::asText)),

@@ -21,7 +21,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.geoquilt.bench.timeline.QueryTimeline.Attempt;
 
 /** Prints the phases of the typical and of the slowest queries, and those of other events. */
-public final class Timeline {
+public final class TimeReport {
   private static final String PREFIX = "org.geoquilt.";
   private static final int KIND_CHARACTERS = 28;
   private static final int LEAST_OF_A_KIND = 10;
@@ -38,7 +38,7 @@ public final class Timeline {
 
   private record Ended(long id, String kind, double elapsed, double cpu, double gatewayCpu) {}
 
-  public Timeline(PrintStream out) {
+  public TimeReport(PrintStream out) {
     this.out = out;
   }
 
@@ -137,16 +137,17 @@ public final class Timeline {
       return;
     }
     all.sort(Comparator.comparingDouble(QueryTimeline::elapsed));
-    printBand(kind, "typical", all.size(), Sample.between(all, 0.4, 0.6));
-    printBand(kind, "worst1%", all.size(), Sample.between(all, 0.99, 1));
+    printBand(kind, "typical", all.size(), Quantiles.between(all, 0.4, 0.6));
+    printBand(kind, "worst1%", all.size(), Quantiles.between(all, 0.99, 1));
     if (kind.startsWith("(")) {
       out.println("  last in all: " + commonestLast(all));
-      out.println("  last in the slowest 5%: " + commonestLast(Sample.between(all, 0.95, 1)));
+      out.println("  last in the slowest 5%: " + commonestLast(Quantiles.between(all, 0.95, 1)));
     }
   }
 
   private void printBand(String kind, String name, int count, List<QueryTimeline> band) {
-    Function<ToDoubleFunction<QueryTimeline>, Double> mean = measure -> Sample.mean(band, measure);
+    Function<ToDoubleFunction<QueryTimeline>, Double> mean =
+        measure -> Quantiles.mean(band, measure);
     Attempt last = Attempt.meanOf(band.stream().map(QueryTimeline::last).toList());
     out.printf(
         "%-28s %s %5d | %.0f %.0f %.0f %.0f %.0f | %.0f %.1f %.0f %.1f | %s | %.0f %s%n",
@@ -189,9 +190,9 @@ public final class Timeline {
         "%-36s %6d | p50 %.1f, p90 %.1f, p99 %.1f, most %.1f%n",
         name,
         values.size(),
-        values.get(Sample.rank(values.size(), 0.5)),
-        values.get(Sample.rank(values.size(), 0.9)),
-        values.get(Sample.rank(values.size(), 0.99)),
+        values.get(Quantiles.rank(values.size(), 0.5)),
+        values.get(Quantiles.rank(values.size(), 0.9)),
+        values.get(Quantiles.rank(values.size(), 0.99)),
         values.getLast());
   }
 }

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /** Means and quantiles of measurements. */
-final class Sample {
-  private Sample() {}
+final class Quantiles {
+  private Quantiles() {}
 
   /** Returns the first index, among so many sorted values, that covers this share of them. */
   static int rank(int count, double share) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class FeedTest {
+class ThinFeedTest {
   /** Peak's checker knows that a load was stored by the rows that are left of it. */
   @Test
   void testThinnestLoadsHaveARowThatNoCorrectionDeletes() {
