@@ -11,7 +11,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | **Lost data** | | |
 | `foreign-segment-of-0.1-is-believed` | A lone worker believes another cluster's file of release 0.1. | [Other replicas are asked](bugs/foreign-segment-of-0.1-is-believed.md). Without any, nothing tells the files apart. |
 | **Hidden places and logins** | | |
-| `shards-follow-hidden-places` | `query --files` and a plain `SELECT` give rows in the order of their places, and a table that is loaded from them keeps it. | [`COPY TO`, dumps and other exports are sorted](bugs/copied-out-rows-follow-hidden-places.md). |
 | `stored-cells-order-groups` | A stored column of cells or longitudes orders the groups of a query that hides it, as a sorted grouping does in PostgreSQL. | Ordering all groups by their first rows [broke lines through days](bugs/stored-cells-order-groups.md). |
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
@@ -24,7 +23,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `definitions-conflict-where-postgresql-waits` | Schemas, functions and grants take no locks, so their changes get 40001 where PostgreSQL waits. | [Lone statements are retried](bugs/definitions-conflict-where-postgresql-waits.md). |
 | `waiter-fails-after-two-changes-of-type` | A second change of type right behind a first gives a waiting `RETURNING` 0A000. | [One change is mended](bugs/waiter-fails-after-a-change-of-type.md). |
 | `failed-commit-is-repeated-behind-a-pooler` | Behind a transaction pooler, one client's failed `COMMIT` is repeated to another's of the same application name. | [Nothing tells such clients apart](bugs/failed-commit-is-repeated-behind-a-pooler.md). |
-| `paused-gateway-fails-transactions` | A gateway that is silent for 10 s loses the transactions that have sent rows or created a table. | [The options were weighed](bugs/paused-gateway-fails-transactions.md), and none was built. |
 | `appends-can-conflict` | An explicit `nextval` gets 40001 beside a restart of its sequence. | [A column's own sequence is mended](bugs/appends-can-conflict.md). |
 | `rollback-to-ends-the-connection` | It does so among over 1,500 savepoints of different names. | [Savepoints of one name are mended](bugs/rollback-to-ends-the-connection.md). |
 | `serial-of-0.2-leaves-an-unowned-sequence` | A serial column of 0.2 whose default was dropped leaves a sequence that nobody owns. | [The stored data cannot tell its owner](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
@@ -34,16 +32,13 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## With a case that CI does not run
 
-- `full-disk-strands-a-merged-segment` depends on timing. A disk that fills during a merge [keeps that file](bugs/full-disk-strands-a-merged-segment.md) until its worker restarts. No fix was tried.
 - `silent-sockets-block-the-console` depends on timing. Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). No fix was tried.
 
 ## Without a test
 
 **Lost data**
 
-- A producer that commits between a restore's last check and its commit [keeps its number](bugs/restore-keeps-later-labels.md).
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
-- By reading, a move [drops history](bugs/move-forgets-rows-retired-after-its-reports.md) at keys whose replicas all miss one report, if no live table has rows there.
 - By reading, a load that commits in the second before a forced recovery is recorded [may have read lost commits](bugs/catalog-outage-ends-every-session.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
 - A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
@@ -60,13 +55,15 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Security**
 
+- A plain `SELECT` [gives rows by place](bugs/shards-follow-hidden-places.md), so a table that a client loads from them keeps that order. Files, `COPY TO` and saved results do not.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
 
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
-- `COPY TO` and `CREATE TABLE AS` now sort, and so [can run out of memory](bugs/dump-of-large-rows-runs-out-of-memory.md) where release 0.3 did not (`sorted-copy-runs-out-of-memory`). With a few rows of 10 MB, 3 of about 60 got 53200 on heaps of 512 MiB. So did 17 of 100 large copies at once, on 1 GiB.
+- Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. `COPY TO` of a join that multiplies its rows sends nothing until all are computed, and one such spilled 22 GB.
+- psql's `\l+` fails for lack of the role `pg_read_all_stats`.
 - A worker cannot compute with, sort or merge a value that does not fit its heap (53200). Such a value can be selected, backed up and restored.
 - `FETCH` gives 0A000 for the portal of a change, and `CLOSE ALL` closes no portal. A path such as `host:folder`, without a slash, counts as local.
 - Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
@@ -77,10 +74,10 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## Slower than release 0.4
 
-- Atlas's mix [costs a worker about a sixth more](points-to-totals.md#the-whole-by-turns), mostly in `viewport` and under a city's overlapping shapes.
-- Joins by distance [cost 11 to 18% more](kept-functions.md), and the cause is unknown.
-- A nearest search with `OFFSET` beside a selective equality is [twenty times slower](attack-on-the-searched-joins.md).
-- Under a crawling leader of ZooKeeper on a starved machine, the committer [changed three times](half-alive-gateways.md), and writes waited 12 s where they had waited 5.
+- `viewport` [costs a worker about a third more](rollups.md).
+- A nearest search with `OFFSET` beside a selective equality takes [0.7 s in place of 0.2](attack-on-the-searched-joins.md).
+- Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
+- On 96 aged workers, joins that nobody tuned for gave [5.7 queries a second](where-the-time-goes.md), where release 0.4 gave 7.9 on fresh ones.
 
 ## Debts
 

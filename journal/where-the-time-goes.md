@@ -78,7 +78,7 @@ So more load still gave fewer answers. The bulk load took 464 s, of which 190 we
 
 It ran adb9e261 on the same data and on new machines, whose hosts took less, for 23 minutes and 54 core-hours. The bulk load took 322 s. Peak ran for seven minutes, and moves were switched off in the fifth to see what they did.
 
-**It answered 133 of 200 queries a second,** so a queue grew at the clients, and every target for queries was missed. No request failed, and none of 91,983 writes was lost, doubled, torn or unseen.
+**It answered 133 of 200 queries a second,** so a queue grew at the clients, and every target for queries was missed. No request failed, and none of 91,983 writes was lost, doubled, torn or unseen. One answer of each of the ten kinds equals the independent reference's.
 
 | ms, at the gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
 |---|--:|--:|--:|--:|--:|---|---|
