@@ -77,9 +77,10 @@ Each row is one run with the same traffic, on a heavily shared machine. Writes w
 | 444c2d7e, with up to 20 s of made-up queries in place of 8 | 0.17 | 6.0 | 0.18 | 2.7 |
 | e881632d, whose new rollups the made-up queries do build | 0.18 | 5.4 | 0.15 | 4.3 |
 | **that, with C2 at nice 10** | 0.10 | 0.93 | 0.27 | 2.9 |
+| **ef727d1d**, which lowers it by itself; new traffic, and four answers checked | 0.06 | 2.7 | 0.12 | 2.9 |
 
 The hot loops are compiled by then, and 85% of the Java samples are in C2's code. But real traffic still brings about 7 s of compiling, and at equal priority that takes half the core just when the tasks need all of it.
-So a node of one or two processors lowers C2's priority when its rehearsal has ended (`CompilerPriority`). The runs above did that with `renice`. It cannot be undone without privileges, so on a core that is never idle, code that the rehearsal missed waits five times as long for C2.
+So a node of one or two processors lowers C2's priority when its rehearsal has ended (`CompilerPriority`). The earlier runs did that with `renice`. **The target for wide queries was so met once in two.** What is left is the first 15 s, in which tasks take 8.3 s where they later take 5.8, as they build rollups and subjoins that nobody could guess. It cannot be undone without privileges, so on a core that is never idle, code that the rehearsal missed waits five times as long for C2.
 Atlas's mix did not show that. Eight analysts without think time got 151, 203, 225, 247, 246 and 259 queries a second in six spells of 15 s, against 113, 213, 261, 235, 247 and 249 at equal priority. Other joins were not tried.
 
 ## What it costs
