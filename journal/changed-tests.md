@@ -524,7 +524,7 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `BackupTest` | Its unknown format is 6, since 5 now exists. | It is as strict. |
 | `LayersTest`, `TutorialTest` and `S3LoadTest` | They also check changed rows, run the tutorial's SQL, or share the start of MinIO. | They are stricter, or as strict. |
 | `MonitorTest` | It finds each alarm's meaning and remedy in `alerts.yml`, where they moved from the manual. | Nobody else has checked it. It now seeks each code in that alarm's own condition. |
-| `CsvBlocksTest`, now `ColumnFitterTest` | Its 20 odd values in one row are now drawn among many more, in random rows, for Parquet too. | It is stricter. It compares the same rows and types, and also the stored values and the bad rows, under other column types. |
+| `CsvBlocksTest`, now `ColumnFitterTest` | Its 20 odd values in one row are now drawn among many more, in random rows, for Parquet too. | It is stricter now. It also compares the stored values and the bad rows, under other column types. A second reader found that its files of 400 rows no longer spanned several pieces, and that a time without seconds was gone, and added both. |
 | `CommitterElectionTest` | Two tests silence a gateway for the workers too, and not only for the other gateway. | They are as strict. One dead link no longer makes a gateway silent, and a new test demands that. |
 | `LeaseRenewalTest.testLoadGoesOnIfNobodyHasCollectedItsPart` | It is no longer a known bug, and its node has joined as a gateway. | It is stricter, since it also checks that the part is safe from collection. |
 | `RetiredLogTest` | It follows a signature. | It is as strict. |
