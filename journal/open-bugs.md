@@ -33,6 +33,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 ## With a case that CI does not run
 
 - `silent-sockets-block-the-console` depends on timing. Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). No fix was tried.
+- `update-of-a-key-deadlocks-with-its-reinsertion`: a block that deletes a key and inserts it again gets 40P01 if another session's `UPDATE` waits to take that key. Release 0.4 has it too. [No fix was tried](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md).
 
 ## Without a test
 
