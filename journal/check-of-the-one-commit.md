@@ -5,13 +5,14 @@ The machine had a load of 70 to 240 on 32 cores, and the nodes ran without the o
 
 ## Finds
 
-All three came from reading, and none from a random fault.
+The first three came from reading, and the last from run F.
 
 | find | kind | state |
 |---|---|---|
 | `backup --since` reported success for a chain that could not be restored, if rows came back under a table's name | a loss | [mended](bugs/chain-drops-rows-that-come-back.md) |
-| An epoch waited for room in a full catalog on the committer's thread, so no turn was granted. `DROP TABLE`, which is the manual's remedy, took 13 s beside six waiting inserts, and 60 ms without them | time | open |
-| After a committer's session has expired, up to three dead spare leases could be used in a row, and the second would give a load 58000 | a needless error; not provoked | open |
+| An epoch waited for room in a full catalog on the committer's thread, so no turn was granted. `DROP TABLE`, which is the manual's remedy, took 13 s beside six waiting inserts, and 60 ms without them | time | mended in 491320f2: the sender waits |
+| After a committer's session has expired, up to three dead spare leases could be used in a row, and the second would give a load 58000 | a needless error; not provoked | mended in 491320f2 |
+| A block that deletes and reinserts a key gets 40P01 beside an `UPDATE` that takes this key, as in release 0.4 | a needless error | [open](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md) |
 
 One message misleads, and is left as it is. A transaction whose snapshot or parts were collected during a pause gets the right code, 58000. But it is told that a tile has no replica, and to restart workers that are well. That took up to 17 s.
 
@@ -42,10 +43,12 @@ One message misleads, and is left as it is. A transaction whose snapshot or part
 | C | dda22543 | `try-turns` | a day | 7051 | 200 | 33 | passed |
 | D | dda22543 | `try-turns` | a day | 7052 | 200 | 15 | passed |
 | E | dda22543 | `try-turns control` | a day | 7053 | 40 | 0 | passed |
+| F | 439bb066 | `feed-check`, aimed | none | 70513 | 400 | 31 | **failed** P33, for one 40P01 |
 
 - B's P33 and P53 are four 40P01s. Each hit a load of an insert, an `ALTER TABLE` and an `UPDATE`, whose twin was open at that moment. So they are true deadlocks, as [last time](check-of-the-one-committer.md), and the judge has no excuse for those.
 - B's P55 found segments after all tables were dropped, which a day of history keeps. So B says nothing about space.
 - C's seed killed no gateway. The case was then changed to find the committer in the logs, and to kill at every fourth fault.
+- `feed-check` takes the first gateway for the committer. F used its clients and its judge, but found the committer in the logs, and drew mostly faults of gateways and links. Its 40P01 is the open bug above, which needs no fault.
 
 ## The changed tests
 
