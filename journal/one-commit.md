@@ -24,6 +24,18 @@ A load replicates its parts, and then asks the committer for a `Turn`. `CommitSc
 `CatalogCommitter.commitAll` is now the only transaction that records a load. `ReplicatedParts` is what an epoch and a large load share, so an epoch no longer makes a `LoadCommitter`.
 A small load that an epoch declines takes a turn too, and so never races.
 
+## Figures
+
+Three gateways, three coordinators and three workers shared six cores of a busy machine. Three writers fed a table with a primary key, and three another table.
+The builds ran twice each, by turns, from cold, and the count of keys was checked. The table has the ranges of all repeats, in seconds. The new build has other changes too.
+
+| beside the feeds | takes: before; now | longest wait on the keyed table | on the other table |
+|---|--:|--:|--:|
+| the first load of 200,000 keys into that table | 4.4 to 4.6; 4.9 to 5.4 | 0.55 to 0.69; 0.62 to 0.63 | 0.49 to 0.60; 0.29 |
+| the next three | 1.9 to 2.4; 1.6 to 2.3 | 0.33 to 0.69; 0.26 to 0.37 | 0.27 to 0.58; 0.16 to 0.37 |
+| 40 statements that create or drop a table | 3.8 to 5.4; 2.6 to 3.3 | 0.37 to 0.52; 0.19 to 0.24 | 0.38 to 0.55; 0.17 to 0.20 |
+| nothing | | 0.25 to 0.28; 0.16 to 0.24 | 0.21 to 0.26; 0.13 to 0.19 |
+
 ## What stays, and why
 
 - **Two validators.** Millions of row ids and keys do not fit the committer's memory, so a large load searches by queries, which its statements need anyway.
