@@ -540,3 +540,4 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `TimeBucketsTest` | It moved with its class, and also reads times in other zones and through `to_char`. | It is stricter. |
 | `ProbeReachTest` | A signature changed. | Its checks are the same. |
 | `CatalogSpaceTest`, `LoadRecordsTest`, `PinsWithoutWritesTest` | Admission no longer waits, so the refusal with 53400 is asked of the wait itself. The other two follow new parameters. | They are as strict. |
+| `MissedCommitTest` | Creating its table now elects the gateway, which then often missed that the stand-in had become the keeper, so the second update never ran. The test now announces the term, and asserts that the stand-in was asked. | It is stricter. Without the announcement, 15 of 15 runs failed that new assertion; with it, all passed. |

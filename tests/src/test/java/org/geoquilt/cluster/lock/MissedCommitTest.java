@@ -2,6 +2,7 @@ package org.geoquilt.cluster.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.geoquilt.cluster.health.GatewayMonitor;
@@ -42,7 +43,18 @@ class MissedCommitTest {
       catalog
           .lockKeeper()
           .tryReplace(catalog.lockKeeper().read(), new LockKeeperTerm(catalog.newId(), "worker-1"));
+      // The gateway took the role when it created the table, and must hear that it has lost it.
+      cluster
+          .node("worker-1")
+          .client()
+          .call(
+              cluster.gateway(1).name(),
+              LockProtocol.ANNOUNCE,
+              catalog.lockKeeper().read(),
+              Duration.ofSeconds(30));
+
       ann.run("UPDATE t SET n = n + 100");
+      assertThat(isFirst).as("the keeper was never asked").isFalse();
       assertThat(ann.run("TABLE t ORDER BY id")).containsExactly("1|100", "2|101");
     }
   }
