@@ -10,7 +10,7 @@ The first three came from reading, and the last from run F.
 | find | kind | state |
 |---|---|---|
 | `backup --since` reported success for a chain that could not be restored, if rows came back under a table's name | a loss | [mended](bugs/chain-drops-rows-that-come-back.md) |
-| An epoch waited for room in a full catalog on the committer's thread, so no turn was granted. `DROP TABLE`, which is the manual's remedy, took 13 s beside six waiting inserts, and 60 ms without them | time | mended in 491320f2: the sender waits |
+| An epoch waited for room in a full catalog on the committer's thread, so no turn was granted. `DROP TABLE`, which is the manual's remedy, took 13 s beside six waiting inserts, and 60 ms without them | time | mended in 491320f2. The sender now waits, and the same `DROP` takes 0.1 s |
 | After a committer's session has expired, up to three dead spare leases could be used in a row, and the second would give a load 58000 | a needless error; not provoked | mended in 491320f2 |
 | A block that deletes and reinserts a key gets 40P01 beside an `UPDATE` that takes this key, as in release 0.4 | a needless error | [open](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md) |
 
@@ -20,12 +20,12 @@ One message misleads, and is left as it is. A transaction whose snapshot or part
 
 | promise | how it was tried | verdict |
 |---|---|---|
-| A query sees every load that was acknowledged before it, on any gateway | `faults/cases/try-turns` reads each write back through the next gateway | held, about 9,000 times |
+| A query sees every load that was acknowledged before it, on any gateway | `faults/cases/try-turns` reads each write back through the next gateway | held, about 12,000 times |
 | A large keyed load or `DELETE` commits beside a feed on its table | The same, with eight writers that add and delete keys | held. Without faults, none got 40001, and the longest small write took 1.5 s |
-| Keys are unique, and a label loads once | 252 races of a small load for one key of a large one. 20 new producers each sent their first load three times at once | held |
+| Keys are unique, and a label loads once | 337 races of a small load for one key of a large one. 20 new producers each sent their first load three times at once | held |
 | A frozen or dead holder, or a deposed committer, costs only time | `try-turns` pauses and kills the committer and others while turns are queued. Only the simulation stops a holder at a chosen step | held |
 | Many definitions at once all commit | 60 sessions on three gateways each made a table, an index on one shared table, and a table of one shared name | held. One got that name, and 59 got 42P07 |
-| A full catalog refuses what grows, and can be emptied | The flag was raised by hand | held, but slowly; see above |
+| A full catalog refuses what grows, and can be emptied | The flag was raised by hand | held, though slowly before the fix above |
 | A pause shorter than `--repair-after` costs a transaction only if others changed its rows | 13 open blocks across a pause of 45 s without history, each with a rival: the same and other keys and rows, truncation, a change of type, a new key | held in part. Conflicts gave 23505 or 40001, and the others committed whole. Three under `REPEATABLE READ` got 58000 at their next statement, since their snapshots were gone |
 | A load whose lease was ended is absent | The same blocks across a pause of 150 s | held. All 13 failed, no table changed, and no lease stayed open |
 | `system.added` and `system.removed` are the difference of two versions | 623 results by row id, after random loads, deletions, truncations that spare a load, appends, swapped names, undo and new columns | held. Another 247 were refused with 55000, and those were not judged |
@@ -44,6 +44,7 @@ One message misleads, and is left as it is. A transaction whose snapshot or part
 | D | dda22543 | `try-turns` | a day | 7052 | 200 | 15 | passed |
 | E | dda22543 | `try-turns control` | a day | 7053 | 40 | 0 | passed |
 | F | 439bb066 | `feed-check`, aimed | none | 70513 | 400 | 31 | **failed** P33, for one 40P01 |
+| G | ef54b654 | `try-turns` | a day | 7054 | 120 | 11 | passed |
 
 - B's P33 and P53 are four 40P01s. Each hit a load of an insert, an `ALTER TABLE` and an `UPDATE`, whose twin was open at that moment. So they are true deadlocks, as [last time](check-of-the-one-committer.md), and the judge has no excuse for those.
 - B's P55 found segments after all tables were dropped, which a day of history keeps. So B says nothing about space.
@@ -60,8 +61,8 @@ These are the lines that [changed-tests.md](changed-tests.md) has gained since e
 | `HotRegionsTest` | **It is looser, as its line says.** A correction may take 50 s instead of 30, and a group at 0.5 is now left alone. Those are new rules, and the test pins them as tightly as the old. |
 | `RollupTest` | **It is looser on when a rollup comes:** after 30 askings instead of 5. It is as strict on answers. |
 | `ParallelExportTest` | It is stricter on rows and order. The tests of shared snapshots no longer write files, since `--files` no longer uses those. |
-| `IdleCoresTest`, `AddressesTest`, `BackupTest`, `CommitterElectionTest`, `MergeOrderWriterTest`, `RetiredLogTest`, `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `TutorialTest`, `StalledRegionTest`, the planted patches | They are as strict. The patches were read, and not run. |
-| `MonitorTest`, `LeaseRenewalTest`, `HiddenOrderTest`, `ChangingTablesTest`, `LayersTest`, `CrossingsTest`, `TimeBucketsTest`, `SimulationTest` | They are stricter. The simulated committers and `S3LoadTest` were not read line by line. |
+| `CatalogSpaceTest`, `LoadRecordsTest`, `PinsWithoutWritesTest`, `IdleCoresTest`, `AddressesTest`, `BackupTest`, `CommitterElectionTest`, `MergeOrderWriterTest`, `RetiredLogTest`, `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `TutorialTest`, `StalledRegionTest`, the planted patches | They are as strict. The patches were read, and not run. |
+| `MissedCommitTest`, `MonitorTest`, `LeaseRenewalTest`, `HiddenOrderTest`, `ChangingTablesTest`, `LayersTest`, `CrossingsTest`, `TimeBucketsTest`, `SimulationTest` | They are stricter. The simulated committers and `S3LoadTest` were not read line by line. |
 
 **`bench/hot-group` is as strict in its two limits.** It was read, and not run. It differs only in forbidding moves until both first rates are known. The cure then has 180 s, where it had 285 s of traffic.
 It no longer shows what a move costs that begins under 400 clients, which is what the default settings do. The old script saw at most 15 s of that. Nor do the first two rates pay for tracing work, which stops while moves are forbidden.
