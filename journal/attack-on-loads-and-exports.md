@@ -21,7 +21,8 @@ Random files would not have found the first. `ColumnFitterTest` varies values an
 | Runs and shards | `system.added` and `system.removed`, an earlier version, a transaction's own writes and a temporary table gave the bytes of one `COPY`. |
 | Saved results | 17 scripts with serial and identity columns, keys, savepoints, ties and a materialised view gave the rows and numbers of release 0.4, under three pairs of limits. |
 | Hidden places | Tables saved from a policy, a blurring view and a barrier view were numbered in the order of loading, also among ties. A role that is bound by one of those gets all rows in the first shard. |
-| Faults | Five workers were paused 8 times and killed 6 times in 150 s. All 54 saves with a serial column and all 49 copies of 165,665 rows had the bytes of the calm run. |
+| Faults | Five workers were paused 8 times and killed 6 times in 150 s. All 54 saves with a serial column and all 49 copies of 165,665 rows had the bytes of the calm run. So did 18 saves that were each hit in their first third of a second. One of those lost rows that waited for their ranks, and began again. |
+| Updates | 19 rounds of scattered updates, which are meant to make the ids sparse enough for a sort, kept a model's rows and order, for geometry and geography. No counter showed which rounds sorted. |
 | Large shapes | Polygons on either side of 16 KiB, and one of 40,001 vertices, were repeated by a join, copied and saved. The largest also went through Parquet and back. |
 | `geoquilt query` | 20 odd queries, some of them in all three formats. pyarrow read the Parquet files with their checksums. |
 | CSV | Eleven kinds of value that change a type at row 24,000; 18 column types with 1% odd values; 22 odd shapes under many column types and systems; 69 respellings of one file. Types, rows, messages and rejects were the same. |
@@ -43,7 +44,6 @@ The changes to `ParallelExportTest`, `ExportEffectsTest`, `ParquetSystemsTest`, 
 
 ## Left
 
-- A sorted `UPDATE` was only read. SQL reaches it only when a table's ids are very sparse. `ALTER TABLE ... ADD COLUMN ... serial`, which ranks in the same way, was run.
-- The run with faults does not show whether a kill fell between a file's ranks and its rows.
+- No test in the suite aims at the loss of rows that wait for their ranks. The runs above met it once.
 - A Parquet page in `DELTA_BYTE_ARRAY` is now unpacked whole, so long values that repeat could exhaust a client. That was not tried.
 - No statement can ask for `CopyOptions.Format.BACKUP_COLUMNS`, so the branches of `BlockParser` for stored values are unused.
