@@ -1,6 +1,6 @@
 # One worker beside release 0.4, by turns
 
-Earlier timings of this round came from a machine with a load of 100 and more. They had shown Atlas's mix at 398 to 420 queries a second against release 0.4's 464 to 512, so the question was whether the faster odd joins cost the main job anything.
+An earlier timing had shown Atlas's mix at 398 to 420 queries a second against release 0.4's 464 to 512, so the question was whether the faster odd joins cost the main job anything.
 
 Release 0.4 (f2506047) and f2c7b87c ran by turns, three times each, 0.4 first. The virtual machine had 32 cores of an AMD EPYC and ran nothing else, but its host had other tenants.
 f2c7b87c had run `./geoquilt prepare`; release 0.4 has no such cache. Nobody had profiled the seeds. Each build loaded scale 0.0025 once, and each run started from a copy of that. The two benchmarks ran side by side, on cores 0 to 7 and 8 to 15.
@@ -30,6 +30,6 @@ With late loads, the target of 80% was met in one run of three.
 
 **The variety mix is 4.2 times as fast** by the medians, and 3.2 to 5.9 times by the pairs. Release 0.4 had answered only about 500 queries in its warm-up, and has reached 18 to 23 a second in other runs, so this ratio flatters the new build somewhat.
 
-**Two held-out joins are slower in every run**: `protected_share` and `weekend_circle` take about 1.6 times as long in the calm pair. The cause was not looked for. Five others take a quarter of their time or less in that pair.
+**Two held-out joins are slower in every run**: `protected_share` and `weekend_circle` take about 1.6 times as long in the calm pair. The cause was not looked for. Five others take about a quarter of their time or less in that pair.
 
 The answers to all 30 queries, and to Atlas's ten after the late loads, equalled those of release 0.4's first run. They were not compared with PostGIS, whose answers are on file for seed 1 only. The variety mix ended without an error, and its answers were not checked.
