@@ -64,6 +64,8 @@ These are the lines that [changed-tests.md](changed-tests.md) has gained since e
 | `CatalogSpaceTest`, `LoadRecordsTest`, `PinsWithoutWritesTest`, `IdleCoresTest`, `AddressesTest`, `BackupTest`, `CommitterElectionTest`, `MergeOrderWriterTest`, `RetiredLogTest`, `ExportEffectsTest`, `ParquetSystemsTest`, `RoundTripsTest`, `TutorialTest`, `StalledRegionTest`, the planted patches | They are as strict. The patches were read, and not run. |
 | `MissedCommitTest`, `MonitorTest`, `LeaseRenewalTest`, `HiddenOrderTest`, `ChangingTablesTest`, `LayersTest`, `CrossingsTest`, `TimeBucketsTest`, `SimulationTest` | They are stricter. The simulated committers and `S3LoadTest` were not read line by line. |
 
+**`MissedCommitTest` lost no update when it failed.** The rival's `UPDATE` runs only inside the stand-in keeper. In the old setup, that keeper was never asked in 6 of 6 runs, and row 2 rightly had 100. It was asked, and the row had 101, in all 6 runs with the announcement, and in all 3 with a wait in its place.
+
 **`bench/hot-group` is as strict in its two limits.** It was read, and not run. It differs only in forbidding moves until both first rates are known. The cure then has 180 s, where it had 285 s of traffic.
 It no longer shows what a move costs that begins under 400 clients, which is what the default settings do. The old script saw at most 15 s of that. Nor do the first two rates pay for tracing work, which stops while moves are forbidden.
 
