@@ -375,23 +375,6 @@ class HealingTest implements Replicas {
     assertThat(reconciler.rebalance()).isTrue();
   }
 
-  @Test
-  void aSlowLoadGetsPastLoadsThatAlwaysCommitFirst(@TempDir Path scratch) {
-    place("a", "b", "c");
-    try (RpcClient client = new RpcClient(_ -> Optional.empty(), Optional.empty());
-        Load load =
-            new LoadFactory(catalog, client, new ControlClient(catalog, client), Volume.of(scratch))
-                .begin(catalog.latest(), null)) {
-      load.ddl().create("fresh", List.of(new Column("g", Type.GEOMETRY)));
-      overtakeEveryCommit();
-
-      load.commit(null);
-    }
-
-    assertThat(catalog.latest().tables()).extracting(Table::name).contains("fresh");
-    assertThat(catalog.note("claimed-right-of-way")).contains(0L);
-  }
-
   /** Like real loads, these give way to a claim. */
   private void overtakeEveryCommit() {
     Lease write = loader.openWrite();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Admission and dispatch together: when a running query gives its place to a queued one. */
 class PlacesTest {
-  private static final int PLACES = 32;
+  private static final int PLACES = 64;
 
   @Test
   void testSlowClusterAdmitsNoMoreUntilTasksProveLong(@TempDir Path directory) {
