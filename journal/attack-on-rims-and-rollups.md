@@ -10,6 +10,7 @@ The tests of the engine build their plans by hand, so these trials went through 
 |---|---|---|
 | Stars and chains of up to four tables, with inner, left, semi and anti joins and 17 aggregates. Between the repeats came inserts, updates, deletes, `TRUNCATE`, pending and rolled-back writes, `geoquilt.as_of`, a role under four policies, two time zones, `system.added` and `system.removed`, and drains. | PostGIS, with each row's versions as columns | 8,400 queries. In a sample, 6 in 10 read a rollup. For 4,300 a worker was stopped every few seconds, and for 1,300 of those history lasted 2 s. |
 | The same at the real thresholds, with 160,000 points and 18,000 shapes. | PostGIS | 379 queries, 8 times each. A quarter read a rollup. |
+| Six forms on one worker with 4.5 million points, under deletes, updates, a policy and old versions. | the same query with a volatile condition, which no rollup serves | 174 queries, of which 95 read a rollup |
 | Two writers insert, delete and move shapes, while three readers hold snapshots and workers stop and drain. History lasts 2 s. | the boxes that the reader's own snapshot gives | 3,097 joins, 692 writes, 8 drains and about 20 stops |
 | A forced recovery gives up 16 commits while the workers run on, and other writes follow. Then one worker's new calls to four others fail. | a join of the boxes' numbers | 96 joins |
 | Divisions by zero in filtered rows, `CUBE`, ordered and distinct aggregates, `random()`, columns that are added, rolled back and dropped, savepoints, and policies on `current_user`. | PostGIS | 102 queries by hand, of which 60 read a rollup |
@@ -30,4 +31,4 @@ The tests of the engine build their plans by hand, so these trials went through 
 
 ## Not tried
 
-A paused neighbour during a fetch, and workers as separate processes. Join indexes were carried across merges only as the trials above happened to cause that. No segment was large enough for two chunks of a rollup at the real size.
+A paused neighbour during a fetch, and workers as separate processes. Join indexes were carried across merges only as the trials above happened to cause that.

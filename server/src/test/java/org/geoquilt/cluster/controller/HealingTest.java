@@ -3,14 +3,12 @@ package org.geoquilt.cluster.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -21,10 +19,6 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
-import org.geoquilt.cluster.write.Load;
-import org.geoquilt.cluster.write.LoadFactory;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.GeometrySummary;
@@ -36,8 +30,6 @@ import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
-import org.geoquilt.rpc.RpcClient;
-import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.layer.LayerReport;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
@@ -45,7 +37,6 @@ import org.geoquilt.tiling.Tile;
 import org.geoquilt.tiling.sampling.Sample;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The controller mends whatever else goes on. Disks are maps, and the test sets the clock. */
 class HealingTest implements Replicas {
