@@ -5,6 +5,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 
 - **The main job:** [where the time goes](where-the-time-goes.md), [relief in seconds](relief-in-seconds.md), [herds of scans](herds-of-scans.md), [incomplete groups](incomplete-groups.md), [inside, outside or in doubt](inside-outside-or-in-doubt.md),
   [one commit](one-commit.md), [a load's round trips](round-trips-of-a-load.md), [faults within two seconds](faults-within-two-seconds.md), [a label that was not lost](label-that-was-not-lost.md).
+- **Checks of those:** [costs by turns](costs-by-turns.md), [the one commit](check-of-the-one-commit.md), [rims and rollups](attack-on-rims-and-rollups.md), [loads and exports](attack-on-loads-and-exports.md).
 - **Rows in and out:** [loads by column](loads-by-column.md), [exports by ranges](exports-by-ranges.md), [ranks in place](ranks-in-place.md), [what is new](what-is-new.md), [chains of backups](chains-of-backups.md).
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md), [piles of patches](piles-of-patches.md), [the default suite](default-suite.md).

@@ -541,5 +541,5 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `ProbeReachTest` | A signature changed. | Its checks are the same. |
 | `CatalogSpaceTest`, `LoadRecordsTest`, `PinsWithoutWritesTest` | Admission no longer waits, so the refusal with 53400 is asked of the wait itself. The other two follow new parameters. | They are as strict. |
 | `MissedCommitTest` | Creating its table now elects the gateway, which then often missed that the stand-in had become the keeper, so the second update never ran. The test now announces the term, and asserts that the stand-in was asked. | It is stricter. Without the announcement, 15 of 15 runs failed that new assertion; with it, all passed. |
-| `HealingTest.aSlowLoadGetsPastLoadsThatAlwaysCommitFirst` | It is dropped. Its stand-in rivals gave way only to a load's claim of priority, and [turns](one-commit.md) have replaced those claims. | `TurnsTest` shows the same with real rivals: a slow commit wins at once beside a feed, and one that outlasts its turn gets a longer one. |
+| `HealingTest.aSlowLoadGetsPastLoadsThatAlwaysCommitFirst` | It is dropped. Its stand-in rivals gave way only to a load's claim of priority, and [turns](one-commit.md) have replaced those claims. | `TurnsTest` shows the same with real rivals: a slow commit wins at once beside a feed, and one that outlasts its turn gets a longer one. An independent check saw both fail without the turn; they use simulated committers. |
 | `PlacesTest` | It fills 64 places in place of 32, as a gateway now has. | It is as strict. |

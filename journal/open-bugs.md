@@ -40,7 +40,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 **Lost data**
 
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
-- By reading, a load that commits in the second before a forced recovery is recorded [may have read lost commits](bugs/catalog-outage-ends-every-session.md).
+- By reading, a small load that waits at the committer throughout a forced recovery [may have read lost commits](bugs/catalog-outage-ends-every-session.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
 - A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
 
@@ -56,11 +56,16 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Security**
 
+- A rollup's build still runs [cheap arithmetic on deleted shapes](bugs/rollups-compute-on-hidden-shapes.md). Nobody has tried to read one that way.
 - A plain `SELECT` [gives rows by place](bugs/shards-follow-hidden-places.md), so a table that a client loads from them keeps that order. Files, `COPY TO` and saved results do not.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
 
+- On one starved core, failed lock calls move the committer's role every few seconds, and [a feed collapses](round-trips-of-a-load.md). In one run two clients heard nothing for 180 s.
+- On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
+- By reading, a slow commit can end in 53000 while two gateways both act as the committer.
+- In one check of the promises, two workers kept a deleted scratch file open for minutes after all tables were dropped.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. `COPY TO` of a join that multiplies its rows sends nothing until all are computed, and one such spilled 22 GB.
@@ -76,6 +81,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 ## Slower than release 0.4
 
 - `viewport` [costs a worker about a third more](rollups.md).
+- Two joins of `bench/one-worker`, `protected_share` and `weekend_circle`, [take about half as long again](costs-by-turns.md).
 - A nearest search with `OFFSET` beside a selective equality takes [0.7 s in place of 0.2](attack-on-the-searched-joins.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 - On 96 aged workers, joins that nobody tuned for gave [5.7 queries a second](where-the-time-goes.md), where release 0.4 gave 7.9 on fresh ones.
@@ -90,7 +96,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 These were seen once, or only read. The pages on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md) say what became of earlier ones.
 
-- **The committer.** `faults/feed --editors --episodes committer_is_paused` passed on a starved machine, but [only 79 writes ended](check-of-the-one-committer.md), the slowest after 60 s.
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.

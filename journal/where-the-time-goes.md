@@ -111,3 +111,60 @@ On the aged cluster, 40 analysts got 206 queries a second with a p99 of 1.2 s. W
 ## The run on 400 workers
 
 **Question.** The feed is a quarter as dense on each of 400 workers, but a wide query waits for the last of 133 regions, and a gateway sends four times the tasks. Which of these decides at the full size?
+
+It ran 439bb066 at scale 1 with seed 38219. That build also has slower triggers for moves, 64 places at each gateway, and a low priority for the optimizing compiler. The coordinators had four cores, and twelve more machines helped with the bulk load.
+Peak began 59 s after that load, and ran at its full rates for ten minutes. In the second half, a few workers were profiled while they were full.
+
+**It answered 122 of 200 queries a second, and missed every target.** A build before release 0.3 had answered 76 in one minute. The limit is 200, with 60 ms for the slowest 1%; the clients' queue grew to minutes.
+No request failed, and none of 131,672 writes was lost, doubled, torn or unseen. Its answers had not been checked when this was written.
+
+| ms, at one gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, typical | 10 | 2 | 16 | 17 | 17 | 7, 1, 4, 2 | |
+| `viewport`, slowest 1% | 30 | 22 | 188 | 270 | 287 | | 144, 26, 25, 62 |
+| `recolonisation`, typical | 15 | 973 | 1,027 | 1,203 | 3,369 | 27, 24, 6, 7 | 27, 2,013, 12, 311 |
+| `reburns`, typical | 25 | 1,286 | 1,360 | 1,595 | 4,008 | 24, 29, 15, 21 | 27, 1,819, 55, 723 |
+| all wide queries, slowest 1% | 60 | 3,414 | 7,287 | 11,261 | 27,298 | 29, 1,040, 20, 895 | 29, 5,151, 82, 9,044 |
+| a correction's lookup, typical | 10 | 3 | 26 | 32 | 64 | 19, 1, 1, 1 | 33, 16, 2, 9 |
+
+| an epoch, ms | waiting for its turn | half of the workers replied | 90% | two of every three | the catalog |
+|---|--:|--:|--:|--:|--:|
+| median | 53 | 28 | 35 | 51 | 24 |
+| slowest 1% | 159 | 73 | 85 | 127 | 82 |
+
+| the bulk load, s | half of its 16 machines had written | 90% | the last | published |
+|---|--:|--:|--:|--:|
+| | 237 | 297 | 331 | 397 |
+
+| % of a core, over the ten minutes | Java | tunnels and other programs | taken by the host | idle | disk busy |
+|---|--:|--:|--:|--:|--:|
+| the idlest 90% of the workers | 40 | 12 | 3 | 46 | 2 |
+| the busiest group | 67 | 19 | 10 | 3 | 2 |
+
+| p99 of each minute at the client, s | best minute | worst | target |
+|---|--:|--:|--:|
+| the feed | 0.97 | 4.8 | 0.25 |
+| corrections | 1.2 | 2.2 | 1 |
+| the slowest late load | 5.6 | 7.5 | 3 |
+
+**It is the tail.** Nine tenths of a typical wide query's tasks are back 0.2 to 0.3 s after they were sent, and the last takes 2 s more, nearly all of it queued on one group. The gateways' queue is a consequence.
+
+1. One group of 133 was last in 77% of the slowest twentieth, and was idle for 3% of the ten minutes. Its tasks took two to four times the usual CPU, so that is more work, and not slow machines.
+   Two profiles of one of its mirrors show subjoins run afresh (19%), searches across borders (9%), and up to 30% for building join indexes. It may hold the place where half of the feed lands; nobody checked that.
+2. Four moves of at most 1% of the rows took 74 to 105 s each, and did not cool it. Its own warm-ups after moves took up to 50 s. A move is slower than the overload that it answers.
+3. A usual task costs 5 to 15 ms, where a lone warm worker spends 1 to 5 on the same rows. A typical wide query so costs 1.1 s of the workers' CPU, against a budget of 0.5 s for the mix.
+4. Transit is 20 ms for a wide query's task, against 4 on 96 workers, since a gateway sends 137 at once. An epoch's 400 calls take 28 ms for the same reason.
+5. Workers made about 37 full collections a minute, of 0.7 s on the busiest.
+
+**The feed's waits are not explained.** An epoch took about 0.15 s with its turn, and none took over 2 s. Yet single loads waited 12, 17 and 35 s, and the median was 1.6 to 2.0 s in the first two minutes.
+The 64 writers can carry only 200 loads a second while each takes under 0.32 s, so a small delay makes a queue at the client. That does not explain the single long waits. Nothing records a load's time before it reaches the committer.
+
+## What stands in the way
+
+| | the measurement | what to try |
+|---|---|---|
+| One full group | 2 s queued for the last task, while the median worker is 46% idle | Copies that only serve reads (bbc3d5fd), which add capacity in seconds and spoil nothing. Find first why that group's subjoins miss their rollups |
+| The cost beside writes | 300 ms a query against 188 on 96 workers | One mirror builds rollups and indexes after a merge while the others answer |
+| Small loads at 400 | epochs of 0.15 s, and waits of seconds outside them | Record a load's steps at its own gateway. Do not call workers that an epoch does not touch |
+| Late loads | 5.6 to 7.5 s through one gateway | Spread their parsing and sending |
+| Windows under overload | 17 ms at the gateway, and minutes at the client | Refuse wide queries at the door sooner, so that they do not hold every connection |
