@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.KnownBug;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -24,9 +23,8 @@ class RepairCopiesTest {
   private final Layout before =
       Placement.plan(Layout.UNPLACED, Sample.NONE, rows, Clouds.hosts(WORKERS, ZONES), 0);
 
-  /** Worker 29 is in the smallest zone, so its group is dissolved. */
+  /** Worker 29 is in the smallest zone, so no spare can take its place. */
   @Test
-  @KnownBug(name = "repair-copies-too-much", failsWith = "copied over held")
   void testCopiesAtMostTwiceWhatTheWorkersHeld() {
     List<Double> ratios =
         List.of(

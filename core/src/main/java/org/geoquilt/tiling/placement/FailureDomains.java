@@ -19,6 +19,8 @@ final class FailureDomains {
   /** Replicas are not spread so far that a worker would hold this multiple of the mean. */
   private static final double MOST_HELD = 1.75;
 
+  private static final int LEAST_STAND_INS = 8;
+
   private final Map<String, String> domainOf;
   private final Map<String, Integer> sizes = new HashMap<>();
   private final int mostInOneDomain;
@@ -51,6 +53,16 @@ final class FailureDomains {
   /** The most groups of mirrors that the rule allows. */
   int possibleGroups() {
     return possibleGroups(mostInOneDomain);
+  }
+
+  /**
+   * The same, if groups may lack their mirror in the smallest zone. A few workers are spares
+   * instead, since each of them would have to stand in for too much.
+   */
+  int possiblePairs() {
+    return areZones() && possibleGroups() >= LEAST_STAND_INS
+        ? sizes.values().stream().sorted().toList().get(1)
+        : possibleGroups();
   }
 
   private int possibleGroups(int most) {

@@ -25,8 +25,9 @@ import org.geoquilt.tiling.ReplicaSet;
  *
  * <p>Groups are not stored. They are read from a layout as its heaviest disjoint sets of replicas,
  * and are kept as far as their workers remain. A group that has lost a mirror takes a spare, a new
- * worker or a survivor of another such group. If there is none it is dissolved, and its survivors
- * become spares. So a cluster always has as many groups as a fresh one with the same workers.
+ * worker or a survivor of another such group. If there is none, and only the smallest of
+ * three zones lacks one, it stays <em>incomplete</em>: mirrors of other groups in that zone stand in
+ * for a few shards each. Otherwise it is dissolved, and its survivors become spares.
  */
 final class MirrorGroups {
   static final int NONE = -1;
@@ -40,6 +41,9 @@ final class MirrorGroups {
    */
   private static final double LEAST_LONE_MIRRORS_PART = 0.7;
 
+  /** Of a mean region's weight. */
+  private static final double LEAST_REGION = 0.75;
+
   private final FailureDomains domains;
   private final List<List<String>> groups = new ArrayList<>();
   private final Set<String> spares;
@@ -50,11 +54,17 @@ final class MirrorGroups {
   MirrorGroups(Layout current, FailureDomains domains) {
     this.domains = domains;
     spares = new TreeSet<>(domains.workers());
-    formerGroups(current).stream()
-        .map(this::survivors)
-        .sorted(Comparator.comparingInt(group -> -group.size()))
-        .limit(domains.possibleGroups())
-        .forEach(groups::add);
+    List<List<String>> former =
+        formerGroups(current).stream()
+            .map(this::survivors)
+            .sorted(Comparator.comparingInt(group -> -group.size()))
+            .toList();
+    for (List<String> group : former) {
+      if (groups.size() < domains.possibleGroups()
+          || (groups.size() < domains.possiblePairs() && holdsRegion(group, current))) {
+        groups.add(group);
+      }
+    }
     Map<String, List<String>> formerGroupOf = new HashMap<>();
     for (List<String> group : groups) {
       group.forEach(spares::remove);
@@ -132,6 +142,16 @@ final class MirrorGroups {
     return former;
   }
 
+  /** Two spares may have the same shards too, but not as many as a region has. */
+  private boolean holdsRegion(List<String> group, Layout current) {
+    double together =
+        current.replicaSets().stream()
+            .filter(set -> set.replicas().containsAll(group))
+            .mapToDouble(ReplicaSet::weight)
+            .sum();
+    return group.size() > 1 && together * domains.possiblePairs() > LEAST_REGION * current.weight();
+  }
+
   private List<String> survivors(List<String> former) {
     List<String> group = new ArrayList<>();
     for (String worker : former) {
@@ -142,12 +162,14 @@ final class MirrorGroups {
     return group;
   }
 
-  /** Completes a group, or else empties it. */
+  /** Completes a group. If it cannot, and the group may not stay incomplete, it empties it. */
   private void fill(List<String> group) {
     while (group.size() < domains.copies()) {
-      if (!addSpare(group) && !addMirrorOfAnother(group)) {
-        spares.addAll(group);
-        group.clear();
+      if (!addSpare(group) && (domains.areZones() || !addMirrorOfAnother(group))) {
+        if (groups.size() <= domains.possibleGroups()) {
+          spares.addAll(group);
+          group.clear();
+        }
         return;
       }
     }
@@ -197,6 +219,10 @@ final class MirrorGroups {
     return groups.get(group);
   }
 
+  boolean isIncomplete(int group) {
+    return mirrors(group).size() < domains.copies();
+  }
+
   /** In the order of their names. */
   Set<String> spares() {
     return spares;
@@ -211,12 +237,15 @@ final class MirrorGroups {
         .orElse(NONE);
   }
 
-  /** Whether these replicas are mirrors of one group, apart from any spares. */
+  /** Whether these replicas are mirrors of one group, apart from any spares and stand-ins. */
   boolean areOneGroup(List<String> replicas) {
     int group = holding(replicas);
-    return group != NONE
-        && replicas.stream()
-            .allMatch(name -> spares.contains(name) || mirrors(group).contains(name));
+    if (group == NONE) {
+      return false;
+    }
+    return isIncomplete(group)
+        ? replicas.containsAll(mirrors(group))
+        : replicas.stream().allMatch(name -> spares.contains(name) || mirrors(group).contains(name));
   }
 
   /**

@@ -2,6 +2,7 @@ package org.geoquilt.tiling.placement;
 
 import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Names the replicas of each shard, once its region is known. They are the region's mirrors, except
- * where a spare stands in for one.
+ * where a spare stands in for one, and where an incomplete group borrows those of others.
  *
  * <p>A spare keeps the shards that it holds. If those are too few it takes more: from the busiest
  * groups, so that the reads can be even, and next to each other. In a small cluster it holds as
@@ -34,6 +35,7 @@ final class ShardReplicas {
 
   private static final double COPY_PRICE = 4;
   private static final double HOLDING_PRICE = 1.5;
+  private static final double STAND_IN_PRICE = 3;
   private static final double LOAD_PRICE = 20;
 
   private record Swap(int shard, String giver, double gain) {}
@@ -84,6 +86,9 @@ final class ShardReplicas {
     for (int shard = 0; shard < shards.size(); shard++) {
       choice.addMirrors(shard, before.get(shard));
     }
+    for (int shard = 0; shard < shards.size(); shard++) {
+      choice.addFrom(groups.domains().workers(), shard, before.get(shard), STAND_IN_PRICE);
+    }
     groups.spares().forEach(choice::fill);
     groups.domains().workers().stream().filter(choice::holdsNothing).forEach(choice::fill);
     choice.replicas.forEach(Collections::sort);
@@ -93,7 +98,9 @@ final class ShardReplicas {
   private void keep(String spare, List<List<String>> before) {
     Set<Integer> kept = new TreeSet<>();
     for (int shard = 0; shard < shards.size(); shard++) {
-      if (before.get(shard).contains(spare) && canJoin(replicas.get(shard), spare)) {
+      if (before.get(shard).contains(spare)
+          && !groups.isIncomplete(regionOf[shard])
+          && canJoin(replicas.get(shard), spare)) {
         add(shard, spare);
         kept.add(shard);
       }
@@ -115,16 +122,20 @@ final class ShardReplicas {
   }
 
   private void addMirrors(int shard, List<String> holders) {
+    addFrom(groups.mirrors(regionOf[shard]), shard, holders, HOLDING_PRICE);
+  }
+
+  private void addFrom(Collection<String> workers, int shard, List<String> holders, double holdingPrice) {
     List<String> chosen = replicas.get(shard);
-    while (chosen.size() < domains.copies()) {
+    while (chosen.size() < Math.min(domains.copies(), workers.size())) {
       String best =
-          groups.mirrors(regionOf[shard]).stream()
+          workers.stream()
               .filter(mirror -> domains.canJoin(chosen, mirror))
               .max(
                   Comparator.<String, Boolean>comparing(holders::contains)
                       .thenComparingDouble(
                           mirror ->
-                              fitness(shard, mirror, chosen) - HOLDING_PRICE * holding(mirror)))
+                              fitness(shard, mirror, chosen) - holdingPrice * holding(mirror)))
               .orElseThrow();
       add(shard, best);
     }
@@ -147,7 +158,7 @@ final class ShardReplicas {
       for (String giver : replicas.get(shard)) {
         List<String> others =
             replicas.get(shard).stream().filter(other -> !other.equals(giver)).toList();
-        if (!giver.equals(taker) && canJoin(others, taker) && evens(shard, giver, taker)) {
+        if (!giver.equals(taker) && !groups.isIncomplete(regionOf[shard]) && canJoin(others, taker) && evens(shard, giver, taker)) {
           double gain =
               fitness(shard, taker, others)
                   - fitness(shard, giver, others)

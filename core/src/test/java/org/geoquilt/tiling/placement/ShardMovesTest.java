@@ -122,6 +122,23 @@ class ShardMovesTest {
   }
 
   @Test
+  void testLossInOneOfEqualZonesCopiesOneShareAndItsReturnRestoresTheLayout() {
+    Map<String, String> all = Clouds.hosts(33, 3);
+    Map<String, String> fewer = new HashMap<>(all);
+    fewer.remove("w7");
+    Layout before = fresh(all);
+
+    Layout repaired = moved(before, fewer);
+
+    assertThat(repaired.weightCopiedFrom(before) / holdings(before).get("w7")).isLessThan(1.01);
+    assertThat(fewestDomains(repaired, fewer)).isEqualTo(3);
+    assertThat(LayoutDrift.of(repaired, ROWS, fewer, 0)).isEqualTo(LayoutDrift.NONE);
+    assertThat(busiestReader(repaired)).isLessThan(1.08);
+    assertThat(LayoutFigures.fullestWorker(repaired)).isLessThan(1.35);
+    assertThat(moved(repaired, all).rangesByWorker()).isEqualTo(before.rangesByWorker());
+  }
+
+  @Test
   void testReplacedWorkerIsTheOnlyOneThatCopies() {
     Map<String, String> hosts = Clouds.hosts(33, 3);
     Layout before = fresh(hosts);
