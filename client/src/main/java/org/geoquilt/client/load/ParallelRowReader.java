@@ -1,5 +1,7 @@
 package org.geoquilt.client.load;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +29,15 @@ final class ParallelRowReader<R> implements RowVisitor {
 
   /** Parsed, a shape takes several times as much of the heap as its text. */
   private static final long MOST_PENDING_CHARACTERS = Runtime.getRuntime().maxMemory() / 64;
+
+  /**
+   * Slow start: one more batch may be pending for each such time that this process has waited for
+   * results. Until their code is compiled, threads count into the same profiles and only slow each
+   * other down. After that, few are needed to keep a gateway busy with plain rows.
+   */
+  private static final Duration WAIT_FOR_EACH_BATCH = Duration.ofMillis(150);
+
+  private static final AtomicLong WAITED_NANOS = new AtomicLong();
 
   /** What is done with a file's rows. All its methods are called on the reading thread. */
   interface Stages<R> {
@@ -116,11 +127,15 @@ final class ParallelRowReader<R> implements RowVisitor {
   private void start(Supplier<List<R>> work, long characters) {
     pending.add(new Pending<>(CompletableFuture.supplyAsync(work), characters));
     pendingCharacters += characters;
-    while (pending.size() > MOST_PENDING_BATCHES
+    while (pending.size() > window()
         || pendingCharacters > MOST_PENDING_CHARACTERS
         || (!pending.isEmpty() && pending.element().results.isDone())) {
       finishOldest();
     }
+  }
+
+  private static long window() {
+    return Math.min(MOST_PENDING_BATCHES, 1 + WAITED_NANOS.get() / WAIT_FOR_EACH_BATCH.toNanos());
   }
 
   private void finishAll() {
@@ -136,7 +151,10 @@ final class ParallelRowReader<R> implements RowVisitor {
     Pending<R> oldest = pending.remove();
     pendingCharacters -= oldest.characters;
     try {
-      oldest.results.join().forEach(stages::accept);
+      long began = System.nanoTime();
+      List<R> results = oldest.results.join();
+      WAITED_NANOS.addAndGet(System.nanoTime() - began);
+      results.forEach(stages::accept);
     } catch (RuntimeException failure) {
       pending.clear();
       if (failure instanceof CompletionException) {
