@@ -68,6 +68,7 @@ final class PartSorters implements AutoCloseable {
   private Sampler sampler;
 
   private long cachedBytes;
+  private long sortedBytes;
   private boolean hasEntered;
 
   /** {@code onSealed} is given each finished part, with its table's id. */
@@ -138,9 +139,10 @@ final class PartSorters implements AutoCloseable {
       hasEntered = true;
       room.enter();
     }
-    if (buffered > room.heapBytes()) {
+    if (buffered > room.heapBytes(sortedBytes)) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
+      sortedBytes += largest.heapBytes();
       if (open.size() == 1 && room.hasRoomForTwo()) {
         largest.flushInBackground();
       } else {

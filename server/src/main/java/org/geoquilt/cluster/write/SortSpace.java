@@ -16,6 +16,9 @@ final class SortSpace {
 
   private static final long MOST_BYTES = 1 << 25;
 
+  private static final long LARGEST_RUN_BYTES = 1 << 28;
+  private static final int RUNS_BEFORE_GROWTH = 6;
+
   /** In a larger part, each worker's rows fill whole blocks. */
   private static final long MOST_CACHED_BYTES = 1 << 30;
 
@@ -48,9 +51,14 @@ final class SortSpace {
     loads.decrementAndGet();
   }
 
-  /** What a load that has entered may buffer now. */
-  long heapBytes() {
-    return Math.clamp(share(), LEAST_BYTES, MOST_BYTES);
+  /**
+   * What a load that has entered may buffer now, after it has sorted so many bytes. Its runs grow
+   * with it where there is room, so that they need not be merged twice.
+   */
+  long heapBytes(long sortedBytes) {
+    long share = share();
+    long grown = Math.min(sortedBytes / RUNS_BEFORE_GROWTH, Math.min(LARGEST_RUN_BYTES, share / 3));
+    return Math.max(grown, Math.clamp(share, LEAST_BYTES, MOST_BYTES));
   }
 
   /** Whether it may fill a second buffer while the first is sorted. */

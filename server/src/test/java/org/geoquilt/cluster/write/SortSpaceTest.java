@@ -14,12 +14,23 @@ class SortSpaceTest {
   void testOpenLoadsWithoutRowsTakeNoShareFromALargeOne(@TempDir Path directory) {
     SortSpace room = new SortSpace(Volume.of(directory));
     room.enter();
-    long alone = room.heapBytes();
+    long alone = room.heapBytes(0);
     List<PartSorters> feed =
         Stream.generate(() -> new PartSorters(null, null, room, (_, _) -> {})).limit(500).toList();
 
-    assertThat(room.heapBytes()).isEqualTo(alone);
+    assertThat(room.heapBytes(0)).isEqualTo(alone);
     feed.forEach(PartSorters::close);
-    assertThat(room.heapBytes()).isEqualTo(alone);
+    assertThat(room.heapBytes(0)).isEqualTo(alone);
+  }
+
+  @Test
+  void testRunsGrowWithALoadButNotBeyondItsShare(@TempDir Path directory) {
+    SortSpace room = new SortSpace(Volume.of(directory));
+    room.enter();
+    long share = Runtime.getRuntime().maxMemory() / 8;
+    long largest = Math.max(room.heapBytes(0), Math.min(share / 3, 256 << 20));
+
+    assertThat(room.heapBytes(100L << 30)).isEqualTo(largest);
+    assertThat(room.heapBytes(100 << 20)).isEqualTo(room.heapBytes(0));
   }
 }
