@@ -84,6 +84,7 @@ public record FileLoad(
 
   /** If this throws, nothing was loaded, and the connection is good only for closing. */
   public Outcome run(Connection connection, RowCounter progress) throws IOException, SQLException {
+System.err.println("TT connected "+System.currentTimeMillis());
     // The files are hashed while they are sent.
     Future<String> hashing =
         CompletableFuture.supplyAsync(
@@ -125,6 +126,7 @@ public record FileLoad(
         columns.all().isEmpty()
             ? informed.fillNew(target, progress)
             : informed.fillExisting(target, columns, progress);
+System.err.println("TT copied "+System.currentTimeMillis());
     new Statements(connection).setDigest(digest.get());
     return commit(connection, loaded);
   }
@@ -132,7 +134,9 @@ public record FileLoad(
   /** The files are read once if their first rows show the right types, and otherwise twice. */
   private Loaded fillNew(TargetTable target, RowCounter progress) throws IOException, SQLException {
     Statements statements = new Statements(target.connection());
+System.err.println("TT described "+System.currentTimeMillis());
     SchemaInference inference = SchemaInference.ofFirstRows(files, GUESSED_FROM_ROWS);
+System.err.println("TT guessed "+System.currentTimeMillis());
     if (!inference.isComplete() && inference.columns(srid).isEmpty()) {
       inference = infer(files, progress);
     } else if (!inference.isComplete()) {
@@ -142,6 +146,7 @@ public record FileLoad(
       try (BadRows bad = new BadRows(rejects)) {
         RowSender sender = sender(target, target.describe(), bad, progress);
         if (new GuessedLoad(inference, sender, srid).run(files)) {
+System.err.println("TT sent "+System.currentTimeMillis());
           return new Loaded(sender.end(), bad.publish(), created);
         }
         sender.cancel();
@@ -307,7 +312,9 @@ public record FileLoad(
 
   private static Outcome commit(Connection connection, Outcome outcome) throws SQLException {
     try {
+System.err.println("TT hashed "+System.currentTimeMillis());
       connection.commit();
+System.err.println("TT done "+System.currentTimeMillis());
       return outcome;
     } catch (SQLException e) {
       // A lost connection, a gateway that stops, or PostgreSQL's "completion unknown".

@@ -169,6 +169,7 @@ final class LoadCommitter {
     for (int round = 0; round < MAX_ROUNDS; round++) {
       try (turn) {
         parts.replicate();
+System.err.println("TT replicated "+System.currentTimeMillis());
         preparation.yieldToCutover();
         if (searchIfNeeded(turn, request, queries)) {
           parts.confirm();
@@ -280,7 +281,9 @@ final class LoadCommitter {
 
   private void prepare(double weight, Supplier<Sample> rows) {
     try {
+System.err.println("TT sealed "+System.currentTimeMillis());
       preparation.prepare(lease.id(), weight, rows);
+System.err.println("TT prepared "+System.currentTimeMillis());
     } catch (SqlException e) {
       LOG.info("load {} goes on with the tiles as they are: {}", lease.id(), e.getMessage());
     }
