@@ -347,16 +347,16 @@ public final class Catalog implements AutoCloseable {
    */
   public LoadRecord commit(
       Lease load, LoadRequest request, Function<Snapshot, CatalogChange> decide) {
-    return commit(load, request, () -> {}, decide);
+    return commit(load, request, CommitOrder.NONE, decide);
   }
 
-  /** Does the same, and runs something before each attempt reads the head. That may throw. */
+  /** Does the same, with each attempt in its turn. */
   public LoadRecord commit(
       Lease load,
       LoadRequest request,
-      Runnable beforeAttempt,
+      CommitOrder order,
       Function<Snapshot, CatalogChange> decide) {
-    return committer.commit(load, request, beforeAttempt, decide);
+    return committer.commit(load, request, order, decide);
   }
 
   /** Reads what loads with these labels are checked against. */
@@ -376,6 +376,7 @@ public final class Catalog implements AutoCloseable {
    * @param requests by the loads' tickets; see {@link CommitFence}
    * @param states gives the state for each attempt. One that is out of date costs an attempt
    * @param nextIds gives the ids of a lease that the same transaction should open, or 0 for none
+   * @throws CatalogSpace.FullException at once if there is no room
    */
   public CommitOutcome commitAll(
       Lease lease,

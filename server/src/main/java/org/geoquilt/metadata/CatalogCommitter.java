@@ -73,25 +73,32 @@ record CatalogCommitter(
   LoadRecord commit(
       Lease load,
       LoadRequest request,
-      Runnable beforeAttempt,
+      CommitOrder order,
       Function<Snapshot, CatalogChange> decide) {
-    CommitOutcome outcome =
-        commitAll(
-            load,
-            Map.of(load.id(), request),
-            () -> {
-              beforeAttempt.run();
-              return new CommitState(
-                  entries, versions, loads, Stream.ofNullable(request.label()).toList());
-            },
-            _ -> 0,
-            state -> {
-              state.labels().check(request);
-              CatalogChange change = decide.apply(state.snapshot());
-              checkDefinitions(state, request, change.next());
-              return change;
-            });
-    return LoadRecord.committed(load.id(), outcome.version(), request);
+    Supplier<CommitState> states =
+        () -> {
+          order.awaitTurn();
+          return new CommitState(
+              entries, versions, loads, Stream.ofNullable(request.label()).toList());
+        };
+    Function<CommitState, CatalogChange> checked =
+        state -> {
+          state.labels().check(request);
+          CatalogChange change = decide.apply(state.snapshot());
+          checkDefinitions(state, request, change.next());
+          return change;
+        };
+    long deadline = CatalogSpace.deadline();
+    while (true) {
+      try {
+        CommitOutcome outcome =
+            commitAll(load, Map.of(load.id(), request), states, _ -> 0, checked);
+        return LoadRecord.committed(load.id(), outcome.version(), request);
+      } catch (CatalogSpace.FullException _) {
+        order.leave();
+        space.awaitRoom(deadline);
+      }
+    }
   }
 
   private void checkDefinitions(CommitState state, LoadRequest request, Snapshot next) {
@@ -114,7 +121,6 @@ record CatalogCommitter(
       Supplier<CommitState> states,
       ToIntFunction<CommitState> nextIds,
       Function<CommitState, CatalogChange> decide) {
-    long deadline = CatalogSpace.deadline();
     AtomicInteger attempts = new AtomicInteger();
     return retry(
         () -> {
@@ -125,15 +131,11 @@ record CatalogCommitter(
           int ids = attempt == 0 ? nextIds.applyAsInt(state) : 0;
           Optional<Leases.Draft> next =
               ids > 0 ? Optional.of(leases.draftWrite(state.counter(), ids)) : Optional.empty();
-          return (state.isCrowded()
-                  ? space.admit(state.snapshot(), decided, deadline)
-                  : Optional.of(decided))
-              .flatMap(
-                  change ->
-                      tryCommit(state, lease, requests, change, next)
-                          // The first refusal is nearly always a lost race, and members are dear to
-                          // read.
-                          .or(() -> attempt == 0 ? Optional.empty() : refused(lease, change)));
+          CatalogChange change =
+              state.isCrowded() ? space.admit(state.snapshot(), decided) : decided;
+          // The first refusal is nearly always a lost race, and the members are dear to read.
+          return tryCommit(state, lease, requests, change, next)
+              .or(() -> attempt == 0 ? Optional.empty() : refused(lease, change));
         });
   }
 

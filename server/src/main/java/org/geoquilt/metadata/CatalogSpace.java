@@ -63,37 +63,43 @@ public final class CatalogSpace {
     return entries.store().read(flag).isPresent();
   }
 
+  /** Ends an attempt to commit that has changed nothing. Its loads should {@link #awaitRoom}. */
+  public static final class FullException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private FullException() {
+      super("the catalog is full", null, false, false);
+    }
+  }
+
   /** When a commit that begins now gives up waiting for room. */
-  static long deadline() {
+  public static long deadline() {
     return System.nanoTime() + USUAL_PATIENCE.toNanos();
   }
 
   /**
-   * What may be committed for this change. Nothing, after a pause, if it must be decided again.
-   *
-   * @throws SqlException 53400 if there is no room by the deadline
+   * Returns what may be committed for this change. It never waits, since the commits that make room
+   * would wait behind it.
    */
-  Optional<CatalogChange> admit(Snapshot base, CatalogChange change, long deadline) {
+  CatalogChange admit(Snapshot base, CatalogChange change) {
     if (!isRaised(CROWDED)) {
-      return Optional.of(change);
+      return change;
     }
     Namespace next = change.next().namespace();
     List<Namespace.Change> changes = next.changesSince(base.namespace());
     if (isRaised(FULL) && changes.stream().anyMatch(CatalogSpace::grows)) {
-      awaitRoom(deadline);
-      return Optional.empty();
+      throw new FullException();
     }
     for (Namespace.Change each : changes) {
       if (each.after() instanceof Table table) {
         next = next.with(withoutNewStatistics(base.table(table.id()).orElse(null), table));
       }
     }
-    return Optional.of(
-        new CatalogChange(
-            change.next().withNamespace(next),
-            change.reliedOn(),
-            change.restores(),
-            change.alteredDrops()));
+    return new CatalogChange(
+        change.next().withNamespace(next),
+        change.reliedOn(),
+        change.restores(),
+        change.alteredDrops());
   }
 
   private static boolean grows(Namespace.Change change) {
@@ -110,7 +116,8 @@ public final class CatalogSpace {
         : table.withStatistics(stillApt ? old.statistics() : TableStatistics.NONE);
   }
 
-  private void awaitRoom(long deadline) {
+  /** Returns once the catalog is not full, or fails with 53400 at the deadline. */
+  public void awaitRoom(long deadline) {
     do {
       if (System.nanoTime() - deadline > 0) {
         throw new SqlException(

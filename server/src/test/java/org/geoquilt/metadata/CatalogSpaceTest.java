@@ -178,13 +178,40 @@ class CatalogSpaceTest {
 
     for (Snapshot next :
         List.of(CatalogTest.withPart(base, 999), base.withTable(checked(table, 0)))) {
-      assertThatThrownBy(() -> gateway.space().admit(base, new CatalogChange(next), past))
-          .extracting("state")
-          .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+      assertThatThrownBy(() -> gateway.space().admit(base, new CatalogChange(next)))
+          .isInstanceOf(CatalogSpace.FullException.class);
     }
+    assertThatThrownBy(() -> gateway.space().awaitRoom(past))
+        .extracting("state")
+        .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
     commit(latest -> latest.withTable(table.since(table)));
     commit(latest -> latest.withoutTable(table.id()));
     assertThat(coordinator.latest().tables()).isEmpty();
+  }
+
+  @Test
+  void testLoadLeavesItsTurnBeforeItWaitsForRoom() {
+    load(table -> table);
+    coordinator.space().report(2, 1);
+    CommitOrder makingRoomOnceLeft =
+        new CommitOrder() {
+          @Override
+          public void awaitTurn() {}
+
+          @Override
+          public void leave() {
+            coordinator.space().report(0, 1);
+          }
+        };
+    long before = gateway.latest().version();
+
+    gateway.commit(
+        gateway.openLoad(null),
+        LoadRequest.UNLABELLED,
+        makingRoomOnceLeft,
+        head -> new CatalogChange(CatalogTest.withPart(head, 999)));
+
+    assertThat(gateway.latest().version()).isEqualTo(before + 1);
   }
 
   @Test

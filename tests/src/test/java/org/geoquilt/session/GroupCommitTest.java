@@ -2,17 +2,20 @@ package org.geoquilt.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.cluster.lock.ForgetfulKeeper;
+import org.geoquilt.metadata.CatalogSpace;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -184,6 +188,34 @@ class GroupCommitTest {
       harmless.run("COMMIT");
     }
     assertThat(admin.run("SELECT count(*), sum(writer) FROM keyed")).containsExactly("5001|2");
+  }
+
+  @Test
+  void testLoadsThatWaitForRoomInTheCatalogCommitAfterADrop() throws Exception {
+    CatalogSpace space = CLUSTER.catalog().space();
+    admin.run("CREATE TABLE junk (id int)");
+    CountDownLatch begun = new CountDownLatch(WRITERS - 1);
+    space.report(10, 1);
+    concurrently(
+        1,
+        (client, writer) -> {
+          if (writer > 0) {
+            int rows = writer % 2 == 0 ? 1 : 5000;
+            client.run(
+                "BEGIN; INSERT INTO plain SELECT 0, 0 FROM generate_series(1, " + rows + ")");
+            begun.countDown();
+            client.run("COMMIT");
+            return;
+          }
+          try {
+            Uninterruptibles.awaitUninterruptibly(begun, Duration.ofMinutes(1));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            client.run("DROP TABLE junk");
+          } finally {
+            space.report(0, 10);
+          }
+        });
+    assertThat(admin.run("SELECT count(*) FROM plain")).containsExactly("30005");
   }
 
   @Test

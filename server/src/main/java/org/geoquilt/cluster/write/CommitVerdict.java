@@ -34,6 +34,9 @@ sealed interface CommitVerdict {
   /** The committer cannot reach the catalog. That is its own fault, and says nothing of others. */
   record CatalogMissed(Refused error) implements CommitVerdict {}
 
+  /** The catalog is full. Its sender waits for room, so that the committer holds up nobody. */
+  record NoRoom() implements CommitVerdict {}
+
   /** It must take a {@link Turn}, and so finds the exact error if there is one. */
   record Declined() implements CommitVerdict {}
 }

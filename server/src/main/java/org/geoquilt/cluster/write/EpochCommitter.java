@@ -138,6 +138,10 @@ final class EpochCommitter {
   List<Submission> finish(EpochRound round) {
     boolean committed = round.commit(this::yieldToCutover);
     unfinished.remove(round);
+    if (round.hasMissedCatalog()) {
+      // The spare leases may have ended with the same session.
+      shared.spares().drop();
+    }
     boolean hasPutOff = putOff(round);
     if (committed && round.hasStalled()) {
       lastStall = Stall.NONE;

@@ -15,6 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogSpace;
 import org.geoquilt.metadata.CommitOutcome;
 import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.Lease;
@@ -67,6 +68,7 @@ final class EpochRound {
   private Epoch epoch;
   private boolean isOvertaken;
   private boolean failed;
+  private boolean hasMissedCatalog;
   private boolean hasStalled;
   private volatile Stall stall;
   private volatile long lastStep;
@@ -290,7 +292,9 @@ final class EpochRound {
           "an epoch of {} loads failed: {}",
           byTicket.size(),
           failure.getMessage(),
-          failure instanceof SqlException ? null : failure);
+          failure instanceof SqlException || failure instanceof CatalogSpace.FullException
+              ? null
+              : failure);
     }
     if (epoch != null && epoch.mayBeVisible()) {
       submissions().forEach(each -> each.verdict.complete(new CommitVerdict.InDoubt()));
@@ -299,7 +303,10 @@ final class EpochRound {
       refuseStalled(error);
     } else if (failure instanceof SqlException error && error.state() == SqlState.UNAVAILABLE) {
       shared.lacksCatalog().set(true);
+      hasMissedCatalog = true;
       undecided().forEach(each -> missCatalog(each, error));
+    } else if (failure instanceof CatalogSpace.FullException) {
+      submissions().forEach(each -> each.verdict.complete(new CommitVerdict.NoRoom()));
     } else if (!isPutOff) {
       // Any one load may be the cause, so each is left to find its own error.
       undecided().forEach(each -> each.verdict.complete(new CommitVerdict.Declined()));
@@ -327,6 +334,11 @@ final class EpochRound {
 
   private Stream<Submission> submissions() {
     return admitted.stream().map(load -> byTicket.get(load.ticket().id()));
+  }
+
+  /** Whether it has failed for want of the catalog, or of the session that its lease was in. */
+  boolean hasMissedCatalog() {
+    return hasMissedCatalog;
   }
 
   List<SmallLoad> admitted() {

@@ -7,6 +7,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogSpace;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.SnapshotPin;
@@ -17,8 +18,14 @@ import org.geoquilt.metadata.SnapshotPin;
  * a {@link Turn} of its own, so that it holds up no other and fails alone.
  */
 final class GroupCommit {
-  /** After so many verdicts that ask for another attempt, the load takes a turn. */
-  private static final int MAX_ATTEMPTS = 8;
+  /** A load whose checks were outdated so often takes a turn, in which nobody can outdate them. */
+  private static final int MAX_OUTDATED = 8;
+
+  /**
+   * Each change of the committer costs every load two or three attempts. If they all took turns for
+   * that, each would cost as much as their epoch did, so only a long series of changes ends so.
+   */
+  private static final int MAX_ATTEMPTS = 64;
 
   private final Catalog catalog;
   private final Committers committers;
@@ -90,7 +97,9 @@ final class GroupCommit {
       LoadRequest request, List<SmallLoad.SequenceOrigin> origins, LoadQueries queries) {
     Snapshot seen = writes.base();
     boolean wasInDoubt = false;
-    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+    int outdated = 0;
+    long roomDeadline = CatalogSpace.deadline();
+    for (int attempt = 0; attempt < MAX_ATTEMPTS && outdated < MAX_OUTDATED; attempt++) {
       SmallLoad load = describe(request, origins, seen);
       CommitVerdict verdict = submit(load, wasInDoubt);
       switch (verdict) {
@@ -102,7 +111,9 @@ final class GroupCommit {
         case CommitVerdict.CatalogMissed missed -> throw missed.error().toException();
         case CommitVerdict.InDoubt _ -> wasInDoubt = true;
         case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
+        case CommitVerdict.NoRoom _ -> catalog.space().awaitRoom(roomDeadline);
         case CommitVerdict.Outdated _ -> {
+          outdated++;
           try (SnapshotPin pin = catalog.pin()) {
             if (!checkAgain(load, seen, pin.snapshot(), queries)) {
               return Optional.empty();

@@ -14,6 +14,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogChange;
+import org.geoquilt.metadata.CommitOrder;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.LoadRecord;
 import org.geoquilt.metadata.LoadRequest;
@@ -173,7 +174,7 @@ final class LoadCommitter {
         if (searchIfNeeded(turn, request, queries)) {
           parts.confirm();
           return parts.publish(
-              () -> catalog.commit(lease, request, () -> awaitTurn(turn), this::follow));
+              () -> catalog.commit(lease, request, withFreshReceipts(turn), this::follow));
         }
       } catch (PutOffException e) {
         LOG.debug("load {} is put off: {}", lease.id(), e.getMessage());
@@ -212,9 +213,19 @@ final class LoadCommitter {
   }
 
   /** The wait for the turn may have made the workers' answers old. */
-  private void awaitTurn(TurnHolder turn) {
-    turn.takeToCommit();
-    parts.confirm();
+  private CommitOrder withFreshReceipts(TurnHolder turn) {
+    return new CommitOrder() {
+      @Override
+      public void awaitTurn() {
+        turn.awaitTurn();
+        parts.confirm();
+      }
+
+      @Override
+      public void leave() {
+        turn.leave();
+      }
+    };
   }
 
   /** Decides the version after this head, or throws if the load cannot follow it. */

@@ -67,7 +67,7 @@ public final class LoadFactory {
     try (Lease lease = catalog.openLoad(request.label());
         TurnHolder turn = new TurnHolder(committers, Turn.Scope.NONE, System::nanoTime)) {
       preparation.yieldToCutover();
-      catalog.commit(lease, request, turn::takeToCommit, decide);
+      catalog.commit(lease, request, turn, decide);
     }
   }
 

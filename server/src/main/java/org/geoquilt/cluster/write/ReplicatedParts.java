@@ -7,6 +7,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.CatalogSpace;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
@@ -163,7 +164,7 @@ final class ReplicatedParts {
     } catch (SqlException e) {
       mayBeVisible = e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
       throw e;
-    } catch (QuorumLostException | PutOffException e) {
+    } catch (QuorumLostException | PutOffException | CatalogSpace.FullException e) {
       mayBeVisible = false;
       throw e;
     }

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import org.geoquilt.metadata.CommitOrder;
 
 /**
  * A {@link Turn}, as its load sees it. It asks for little time, so that a holder that hangs is soon
  * passed over, and for twice as much whenever that was too little, so that a slow one still
  * commits. For one thread.
  */
-final class TurnHolder implements AutoCloseable {
+final class TurnHolder implements CommitOrder, AutoCloseable {
   private static final Duration SHORTEST = Duration.ofMillis(250);
   private static final Duration LONGEST_COMMIT = Duration.ofSeconds(16);
   private static final Duration LONGEST_SEARCH = Duration.ofMinutes(2);
@@ -42,7 +43,8 @@ final class TurnHolder implements AutoCloseable {
   }
 
   /** Returns once it may make an attempt to commit, which is at once if it has time left. */
-  void takeToCommit() {
+  @Override
+  public void awaitTurn() {
     if (isCommitting && clock.getAsLong() - deadline >= 0) {
       close();
       commitAllowance = Comparators.min(commitAllowance.multipliedBy(2), LONGEST_COMMIT);
@@ -52,6 +54,11 @@ final class TurnHolder implements AutoCloseable {
       isCommitting = true;
       deadline = clock.getAsLong() + commitAllowance.toNanos();
     }
+  }
+
+  @Override
+  public void leave() {
+    close();
   }
 
   private void take(Turn.Stage stage, Duration allowance) {
