@@ -64,6 +64,7 @@ public final class CommitterElection {
   private final Catalog catalog;
   private final GatewayMonitor monitor;
   private final Supplier<LockProtocol.Declare> ownLocks;
+  private final TermBackoff backoff = new TermBackoff(PAUSE_BETWEEN_UNFIT, System.nanoTime());
   private final Object electing = new Object();
   private final AtomicBoolean challenging = new AtomicBoolean();
   private volatile LockKeeperTerm current = LockKeeperTerm.NONE;
@@ -207,16 +208,26 @@ public final class CommitterElection {
   Optional<Answer> call(LockProtocol.Operation operation) {
     for (int tried = 0; tried < MAX_KEEPERS_TRIED; tried++) {
       LockKeeperTerm term = current;
+      long sent = System.nanoTime();
       Optional<LockProtocol.Reply> reply = send(term, operation);
       if (reply.isPresent() && !(reply.get() instanceof LockProtocol.NotKeeper)) {
         outOfReach = null;
         return Optional.of(new Answer(term, reply.get()));
+      } else if (reply.isEmpty() && isOnlySlow(term, sent)) {
+        LOG.debug("{} asks {} again", self, term.gateway());
       } else if (!tryReplace(
           term, reply.isEmpty() ? Cause.FAILED_CALL : Cause.VACANCY, Runnable::run)) {
         break;
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether a call has only timed out, at a keeper that answers probes and is still tolerated. */
+  private boolean isOnlySlow(LockKeeperTerm term, long sent) {
+    return System.nanoTime() - sent >= ANSWER_LIMIT.toNanos()
+        && !isSilent(term)
+        && sent - toleratesUnfitUntil < 0;
   }
 
   private Optional<LockProtocol.Reply> send(LockKeeperTerm term, LockProtocol.Operation operation) {
@@ -320,7 +331,8 @@ public final class CommitterElection {
   private synchronized void follow(LockKeeperTerm term) {
     if (term.number() > current.number()) {
       if (!current.equals(LockKeeperTerm.NONE)) {
-        toleratesUnfitUntil = System.nanoTime() + PAUSE_BETWEEN_UNFIT.toNanos();
+        long now = System.nanoTime();
+        toleratesUnfitUntil = now + backoff.afterChange(now, isSilent(current)).toNanos();
       }
       current = term;
     }
