@@ -33,3 +33,21 @@ With late loads, the target of 80% was met in one run of three.
 **Two held-out joins are slower in every run**: `protected_share` and `weekend_circle` take about 1.6 times as long in the calm pair. The cause was not looked for. Five others take about a quarter of their time or less in that pair.
 
 The answers to all 30 queries, and to Atlas's ten after the late loads, equalled those of release 0.4's first run. They were not compared with PostGIS, whose answers are on file for seed 1 only. The variety mix ended without an error, and its answers were not checked.
+
+## Loads and exports
+
+These ran ddc433ae and f2506047 by turns on six workers, three times each, with seed 52817. Only the new build had run `prepare`. The rows' digests were equal; the saved table and the files were compared by their counts and sums.
+
+| seconds | f2506047 | ddc433ae | gain by medians; floor |
+|---|---|---|---|
+| a new cluster, to the first answer | 45.8, 40.9, 44.8 | 20.2, 25.4, 25.6 | 1.8; 3 |
+| sightings from CSV | 14.2, 19.1, 13.2 | 6.7, 8.1, 8.7 | 1.8; 4 |
+| sightings from Parquet | 27.1, 36.1, 33.3 | 7.5, 8.0, 8.3 | 4.2; 10 |
+| parcels | 4.4, 5.0, 4.9 | 1.8, 2.6, 1.9 | 2.6; 10 |
+| wide rows | 25.1, 38.5, 33.9 | 4.3, 6.0, 5.1 | 6.7; 10 |
+| 100 rows | 1.5, 1.6, 1.7 | 0.9, 1.2, 1.2 | 1.4; 4 |
+| `COPY TO` of 10.3 million rows, nine warm passes | 12.8 to 19.4 | 3.5 to 5.3 | 3.5; 6 |
+| saving them | 8.4 to 12.1 | 3.8 to 5.6 | 2.3; 4 |
+| `query --files` | 9.4 to 12.2 | 3.8 to 5.5 | 2.3; 7 |
+
+**No floor is met.** The gain of 3.1 for a new cluster, from the single round in [loads by column](loads-by-column.md), did not repeat.

@@ -159,6 +159,9 @@ No request failed, and none of 131,672 writes was lost, doubled, torn or unseen.
 **The feed's waits are not explained.** An epoch took about 0.15 s with its turn, and none took over 2 s. Yet single loads waited 12, 17 and 35 s, and the median was 1.6 to 2.0 s in the first two minutes.
 The 64 writers can carry only 200 loads a second while each takes under 0.32 s, so a small delay makes a queue at the client. That does not explain the single long waits. Nothing records a load's time before it reaches the committer.
 
+Afterwards, 40 analysts without the feed got 159 queries a second, with a p99 of 1.7 s. A query cost the workers 697 ms, and the busiest had 2.1 times the mean. A late load took 5.4 s, of which 1.8 came after its last row.
+A run of 30 s with joins that nobody tuned for had not ended after 100 s. The machines were held for about 29 minutes and 260 core-hours.
+
 ## What stands in the way
 
 | | the measurement | what to try |

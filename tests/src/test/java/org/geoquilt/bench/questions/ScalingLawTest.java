@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.net.URL;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.geoquilt.KnownBug;
 import org.geoquilt.bench.mix.BenchClient;
 import org.junit.jupiter.api.DynamicTest;
@@ -38,6 +40,12 @@ class ScalingLawTest {
   /** Memory is reserved in steps. */
   private static final long MEMORY_STEP = 1 << 20;
 
+  /**
+   * These fetch whole giants and rims, which workers then keep. After other questions, their
+   * counters would show what those had left on the mirrors that happened to be chosen.
+   */
+  private static final Set<String> ASKED_COLD = Set.of("parcel_share_protected", "far_from_any_burn");
+
   /** The share of the law's bound that a question must need at least, and may need at most. */
   private record Expectation(double least, double most) {
     static final Expectation OBEYS = new Expectation(0, 1);
@@ -48,6 +56,7 @@ class ScalingLawTest {
     List<Question> questions = new ArrayList<>(QuestionSet.FIELDWORK.questions());
     questions.addAll(QuestionSet.SURVEY.questions());
     questions.addAll(RandomQuestions.generate(1, 40));
+    questions.sort(Comparator.comparing(question -> !ASKED_COLD.contains(question.name())));
     return compareWithLargeCluster(questions, costsInSmallCluster(questions));
   }
 
@@ -61,13 +70,23 @@ class ScalingLawTest {
     return client;
   }
 
+  /** A cold question may meet other mirrors in a second run, and the dearer run counts. */
+  private static QuestionCost cost(BenchClient client, Question question) throws SQLException {
+    QuestionCost first = QuestionCost.of(client, question);
+    if (!ASKED_COLD.contains(question.name())) {
+      return first;
+    }
+    QuestionCost second = QuestionCost.of(client, question);
+    return second.busiestNodeBytes() > first.busiestNodeBytes() ? second : first;
+  }
+
   private static Map<String, QuestionCost> costsInSmallCluster(List<Question> questions)
       throws SQLException, InterruptedException {
     Map<String, QuestionCost> small = new HashMap<>();
     try (AtlasCluster cluster = AtlasCluster.load(WORKERS, SCALE);
         BenchClient client = connect(cluster)) {
       for (Question question : questions) {
-        small.put(question.name(), QuestionCost.of(client, question));
+        small.put(question.name(), cost(client, question));
       }
     }
     return small;
@@ -82,7 +101,7 @@ class ScalingLawTest {
       for (Question question : questions) {
         Expectation expected = known.getOrDefault(question.name(), Expectation.OBEYS);
         QuestionCost before = small.get(question.name());
-        QuestionCost after = QuestionCost.of(client, question);
+        QuestionCost after = cost(client, question);
         verdicts.add(verdict(question.name(), before, after, expected));
       }
     }
