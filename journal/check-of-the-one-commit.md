@@ -45,11 +45,16 @@ One message misleads, and is left as it is. A transaction whose snapshot or part
 | E | dda22543 | `try-turns control` | a day | 7053 | 40 | 0 | passed |
 | F | 439bb066 | `feed-check`, aimed | none | 70513 | 400 | 31 | **failed** P33, for one 40P01 |
 | G | ef54b654 | `try-turns` | a day | 7054 | 120 | 11 | passed |
+| H | ef54b654 | `promise-check` | none | 70614 | 500 | 28 | **failed** P13, P33, P51, P53 and P55; the other 33 held |
+| I | 7deec0d3 | `feed-check`, aimed | 20 s | 70715 | 420 | 32 | **failed** P33, for one true deadlock |
 
 - B's P33 and P53 are four 40P01s. Each hit a load of an insert, an `ALTER TABLE` and an `UPDATE`, whose twin was open at that moment. So they are true deadlocks, as [last time](check-of-the-one-committer.md), and the judge has no excuse for those.
 - B's P55 found segments after all tables were dropped, which a day of history keeps. So B says nothing about space.
 - C's seed killed no gateway. The case was then changed to find the committer in the logs, and to kill at every fourth fault.
 - `feed-check` takes the first gateway for the committer. F used its clients and its judge, but found the committer in the logs, and drew mostly faults of gateways and links. Its 40P01 is the open bug above, which needs no fault.
+- H's first four failures are two 40P01s, of twin loads as in B.
+- **H's P55 is unexplained.** Every segment was gone, but two workers each had one scratch file open three minutes after the last drop. A shuffle file whose release is lost or comes early stays for five minutes, which would explain it, and that rule has not changed. Nothing shows that these were such files.
+- In I, one block had deleted key 9 and then inserted 16, while another was changing 16 to 9. Each had to wait for the other's row, so that deadlock is true. The judge excuses no 40P01.
 
 ## The changed tests
 
@@ -65,6 +70,8 @@ These are the lines that [changed-tests.md](changed-tests.md) has gained since e
 | `MissedCommitTest`, `MonitorTest`, `LeaseRenewalTest`, `HiddenOrderTest`, `ChangingTablesTest`, `LayersTest`, `CrossingsTest`, `TimeBucketsTest`, `SimulationTest` | They are stricter. The simulated committers and `S3LoadTest` were not read line by line. |
 
 **`MissedCommitTest` lost no update when it failed.** The rival's `UPDATE` runs only inside the stand-in keeper. In the old setup, that keeper was never asked in 6 of 6 runs, and row 2 rightly had 100. It was asked, and the row had 101, in all 6 runs with the announcement, and in all 3 with a wait in its place.
+
+**`TurnsTest` is stricter than the test of a slow load in `HealingTest`, which it replaces.** Four of its six tests fail if a load takes no turn. Its committers are simulated, so only `try-turns` covers a slow load's calls between gateways.
 
 **`bench/hot-group` is as strict in its two limits.** It was read, and not run. It differs only in forbidding moves until both first rates are known. The cure then has 180 s, where it had 285 s of traffic.
 It no longer shows what a move costs that begins under 400 clients, which is what the default settings do. The old script saw at most 15 s of that. Nor do the first two rates pay for tracing work, which stops while moves are forbidden.

@@ -44,7 +44,8 @@ class ScalingLawTest {
    * These fetch whole giants and rims, which workers then keep. After other questions, their
    * counters would show what those had left on the mirrors that happened to be chosen.
    */
-  private static final Set<String> ASKED_COLD = Set.of("parcel_share_protected", "far_from_any_burn");
+  private static final Set<String> ASKED_COLD =
+      Set.of("parcel_share_protected", "far_from_any_burn");
 
   /** The share of the law's bound that a question must need at least, and may need at most. */
   private record Expectation(double least, double most) {
