@@ -82,6 +82,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 - `viewport` [costs a worker about a third more](rollups.md).
 - Two joins of `bench/one-worker`, `protected_share` and `weekend_circle`, [take about half as long again](costs-by-turns.md).
+- Three random questions of `ScalingLawTest` [send 4 to 13 times the bytes](changed-tests.md#two-questions-of-the-scaling-law) through one node, and one of its limits was raised.
 - A nearest search with `OFFSET` beside a selective equality takes [0.7 s in place of 0.2](attack-on-the-searched-joins.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 - On 96 aged workers, joins that nobody tuned for gave [5.7 queries a second](where-the-time-goes.md), where release 0.4 gave 7.9 on fresh ones.

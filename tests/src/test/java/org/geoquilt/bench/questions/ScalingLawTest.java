@@ -71,14 +71,22 @@ class ScalingLawTest {
     return client;
   }
 
-  /** A cold question may meet other mirrors in a second run, and the dearer run counts. */
+  /** A cold question may meet other mirrors in a second run, and each greater counter counts. */
   private static QuestionCost cost(BenchClient client, Question question) throws SQLException {
     QuestionCost first = QuestionCost.of(client, question);
     if (!ASKED_COLD.contains(question.name())) {
       return first;
     }
     QuestionCost second = QuestionCost.of(client, question);
-    return second.busiestNodeBytes() > first.busiestNodeBytes() ? second : first;
+    return new QuestionCost(
+        first.answer(),
+        first.seconds(),
+        first.cpuMillis(),
+        first.busiestWorkerCpuMillis(),
+        first.gatewayCpuMillis(),
+        Math.max(first.busiestNodeBytes(), second.busiestNodeBytes()),
+        Math.max(first.peakMemoryBytes(), second.peakMemoryBytes()),
+        first.spilledBytes());
   }
 
   private static Map<String, QuestionCost> costsInSmallCluster(List<Question> questions)
