@@ -116,7 +116,7 @@ It ran 439bb066 at scale 1 with seed 38219. That build also has slower triggers 
 Peak began 59 s after that load, and ran at its full rates for ten minutes. In the second half, a few workers were profiled while they were full.
 
 **It answered 122 of 200 queries a second, and missed every target.** A build before release 0.3 had answered 76 in one minute. The limit is 200, with 60 ms for the slowest 1%; the clients' queue grew to minutes.
-No request failed, and none of 131,672 writes was lost, doubled, torn or unseen. Its answers had not been checked when this was written.
+No request failed, and none of 131,672 writes was lost, doubled, torn or unseen. One answer of each of the ten kinds equals the independent reference's.
 
 | ms, at one gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
 |---|--:|--:|--:|--:|--:|---|---|
@@ -150,7 +150,7 @@ No request failed, and none of 131,672 writes was lost, doubled, torn or unseen.
 **It is the tail.** Nine tenths of a typical wide query's tasks are back 0.2 to 0.3 s after they were sent, and the last takes 2 s more, nearly all of it queued on one group. The gateways' queue is a consequence.
 
 1. One group of 133 was last in 77% of the slowest twentieth, and was idle for 3% of the ten minutes. Its tasks took two to four times the usual CPU, so that is more work, and not slow machines.
-   Two profiles of one of its mirrors show subjoins run afresh (19%), searches across borders (9%), and up to 30% for building join indexes. It may hold the place where half of the feed lands; nobody checked that.
+   Two profiles of one of its mirrors show subjoins run afresh (19%), searches across borders (9%), and up to 30% for building join indexes. We guessed that half of the feed lands there, but the feed has no hot spot: each such load has a place of its own.
 2. Four moves of at most 1% of the rows took 74 to 105 s each, and did not cool it. Its own warm-ups after moves took up to 50 s. A move is slower than the overload that it answers.
 3. A usual task costs 5 to 15 ms, where a lone warm worker spends 1 to 5 on the same rows. A typical wide query so costs 1.1 s of the workers' CPU, against a budget of 0.5 s for the mix.
 4. Transit is 20 ms for a wide query's task, against 4 on 96 workers, since a gateway sends 137 at once. An epoch's 400 calls take 28 ms for the same reason.
@@ -161,6 +161,13 @@ The 64 writers can carry only 200 loads a second while each takes under 0.32 s, 
 
 Afterwards, 40 analysts without the feed got 159 queries a second, with a p99 of 1.7 s. A query cost the workers 697 ms, and the busiest had 2.1 times the mean. A late load took 5.4 s, of which 1.8 came after its last row.
 A run of 30 s with joins that nobody tuned for had not ended after 100 s. The machines were held for about 29 minutes and 260 core-hours.
+
+## Faults on 96 workers
+
+**Questions.** One machine cannot cut off 32 workers, a gateway and a coordinator at once while the rest have cores of their own.
+
+1. With gateways in the zones and the full feed, how long does each class of request wait when a worker is destroyed and rebuilt, the committer is cut off, a zone is cut off and returns, and a zone loses power?
+2. At half of Peak's queries nothing should queue. What makes the slowest 1% slow then, and on which step does a slow small load wait?
 
 ## What stands in the way
 

@@ -24,6 +24,11 @@ final class WaitTable {
   /** The texts of so many errors are printed for each class of request and SQLSTATE. */
   private static final int ERRORS_PRINTED = 3;
 
+  /**
+   * A fault is short beside a minute, so the longest waits are printed for spans of this length.
+   */
+  private static final int SPAN_SECONDS = 5;
+
   /** One request. */
   final class Wait {
     private final RequestClass kind;
@@ -88,7 +93,7 @@ final class WaitTable {
     closed = true;
   }
 
-  /** Prints a line for each minute and class. */
+  /** Prints a line for each minute and class, and then when each class waited longest. */
   synchronized void print() {
     out.printf(
         ROW,
@@ -111,6 +116,9 @@ final class WaitTable {
         }
       }
     }
+    for (RequestClass kind : RequestClass.values()) {
+      printLongestWaits(kind);
+    }
     if (!errors.isEmpty()) {
       out.println("errors: " + errors);
     }
@@ -131,6 +139,16 @@ final class WaitTable {
         format(p99),
         kind.target,
         p99 <= kind.target ? "met" : p99 <= 2 * kind.target ? "within twice" : "MISSED");
+  }
+
+  private void printLongestWaits(RequestClass kind) {
+    List<String> longest = new ArrayList<>();
+    bySpan(kind, SPAN_SECONDS)
+        .forEach(
+            (span, own) -> longest.add(span * SPAN_SECONDS + "=" + format(percentile(own, 1))));
+    if (!longest.isEmpty()) {
+      out.printf("longest %s from each second on: %s%n", kind.label(), String.join(" ", longest));
+    }
   }
 
   /** The figures of the summary line. Each p99 is that of its class's worst minute. */
@@ -162,13 +180,17 @@ final class WaitTable {
   }
 
   private Map<Integer, List<Wait>> byMinute(RequestClass kind) {
-    Map<Integer, List<Wait>> minutes = new TreeMap<>();
+    return bySpan(kind, 60);
+  }
+
+  private Map<Integer, List<Wait>> bySpan(RequestClass kind, int seconds) {
+    Map<Integer, List<Wait>> spans = new TreeMap<>();
     for (Wait wait : waits) {
       if (wait.kind == kind) {
-        minutes.computeIfAbsent((int) (wait.due / 60), _ -> new ArrayList<>()).add(wait);
+        spans.computeIfAbsent((int) (wait.due / seconds), _ -> new ArrayList<>()).add(wait);
       }
     }
-    return minutes;
+    return spans;
   }
 
   private static long count(List<Wait> waits, Predicate<Wait> test) {
