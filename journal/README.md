@@ -2,6 +2,8 @@
 
 One entry for each key decision: the problem, the options tried with their numbers, and what failed.
 An entry tells how things stood when it was written; [docs](../docs/architecture.md) tell how they are.
+It also keeps the words of its day. In early entries, a *link* is a join edge, a *partner* its indexed or broadcast side, a *border*
+a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *ledger* the metadata store, and the *rehearsal* the JIT warm-up.
 
 - **The main job:** [where the time goes](where-the-time-goes.md), [relief in seconds](relief-in-seconds.md), [herds of scans](herds-of-scans.md), [incomplete groups](incomplete-groups.md), [inside, outside or in doubt](inside-outside-or-in-doubt.md),
   [one commit](one-commit.md), [a load's round trips](round-trips-of-a-load.md), [faults within two seconds](faults-within-two-seconds.md), [a label that was not lost](label-that-was-not-lost.md).

@@ -75,3 +75,7 @@ and 58 against 48 queries a second in the next 25 s. In the first pair, Fieldwor
 mean, and 19 s against 108 in all; `buffered_reserves`, `dissolve_by_year` and `richness_by_parcel` took more CPU than before. Every answer was 0.1's.
 
 `./geoquilt bench questions` asks Fieldwork, 21 relatives or random questions, and prints what each cost.
+
+## One worker with more rows
+
+An earlier release was also timed beyond a production share. On a busy Xeon, a worker answered 275 to 300 queries a second with 10 million sightings, and 112 to 130 with 40 million (`--scale 0.01`). With a heap of 512 MiB in place of 1.5 GiB, the latter fell to 36 to 39.
