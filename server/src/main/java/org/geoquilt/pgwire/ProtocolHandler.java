@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.timing.WriteTimeline;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.runtime.HeapGuard;
@@ -168,6 +169,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void answer(int type, int length, Optional<String> refusal) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+    WriteTimeline.resume();
     skipping = false;
     unsent = unsent.filter(_ -> type == 'S');
     try (HeapGuard guard = new HeapGuard()) {
@@ -209,6 +211,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     } else {
       writer.flushIfFull();
     }
+    WriteTimeline.suspend(endsCycle && session.status() == TransactionStatus.IDLE);
   }
 
   /**

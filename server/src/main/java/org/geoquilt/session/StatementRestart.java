@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.timing.WriteTimeline;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.dml.ChangeResult;
@@ -113,6 +114,7 @@ final class StatementRestart {
       Supplier<StatementContext> newContext) {
     List<Runnable> undo = List.of(transaction.savepointKeepingLocks(), undoInSession);
     return () -> {
+      WriteTimeline.noteRetry("Restart");
       undo.forEach(Runnable::run);
       try (StatementContext next = newContext.get()) {
         return execution.apply(next);

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.gateway.CpuShares;
+import org.geoquilt.cluster.timing.WriteTimeline;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.data.type.Type;
@@ -114,8 +115,13 @@ final class StatementRunner {
   StatementResult execute(Command command, List<Expr.Constant> parameters) {
     if (!StatementKinds.isListedAsWrite(command.statement())) {
       control.listedWrites().leaveUncommitted();
+      if (command.statement() instanceof Statement.Set set
+          && set.name().equals(Setting.LOAD_LABEL)) {
+        WriteTimeline.noteWrite(command.text());
+      }
       return run(command, parameters);
     }
+    WriteTimeline.noteWrite(command.text());
     control.listedWrites().begin(command.text());
     StatementResult result = run(command, parameters);
     if (result instanceof StatementResult.CopyIn copy) {

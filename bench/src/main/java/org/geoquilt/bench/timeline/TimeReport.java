@@ -20,7 +20,10 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.geoquilt.bench.timeline.QueryTimeline.Attempt;
 
-/** Prints the phases of the typical and of the slowest queries, and those of other events. */
+/**
+ * Prints the phases of the typical and of the slowest queries and writes, and those of other
+ * events.
+ */
 public final class TimeReport {
   private static final String PREFIX = "org.geoquilt.";
   private static final int KIND_CHARACTERS = 28;
@@ -34,6 +37,7 @@ public final class TimeReport {
   private final Map<Long, Integer> givenUp = new HashMap<>();
   private final List<Ended> ended = new ArrayList<>();
   private final Map<String, List<Double>> otherFields = new TreeMap<>();
+  private final WriteBands writes = new WriteBands();
   private final PrintStream out;
 
   private record Ended(long id, String kind, double elapsed, double cpu, double gatewayCpu) {}
@@ -83,12 +87,14 @@ public final class TimeReport {
   }
 
   private void add(String name, RecordedEvent event) {
-    if (name.equals("Query")) {
-      String text = event.getString("sql").replaceAll("[-\\d]+", "").replaceAll("\\s+", " ").trim();
+    if (name.equals("Write")) {
+      writes.add(kindOf(event), event);
+      return;
+    } else if (name.equals("Query")) {
       ended.add(
           new Ended(
               event.getLong("query"),
-              text.substring(0, Math.min(text.length(), KIND_CHARACTERS)),
+              kindOf(event),
               millis(event, "elapsed"),
               millis(event, "workersCpu"),
               millis(event, "gatewayCpu")));
@@ -102,6 +108,11 @@ public final class TimeReport {
             .add(value.doubleValue());
       }
     }
+  }
+
+  private static String kindOf(RecordedEvent event) {
+    String text = event.getString("sql").replaceAll("[-\\d]+", "").replaceAll("\\s+", " ").trim();
+    return text.substring(0, Math.min(text.length(), KIND_CHARACTERS));
   }
 
   private static double millis(RecordedEvent event, String field) {
@@ -129,6 +140,7 @@ public final class TimeReport {
             + " gateway's | a task up to 90%: transit, queued, CPU, stalled, delegated"
             + " | the last task: sent, and the same");
     kinds.forEach(this::printKind);
+    writes.print(out);
     otherFields.forEach(this::printField);
   }
 

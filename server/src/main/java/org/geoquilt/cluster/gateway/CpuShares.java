@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.runtime.Checkpoint;
 
 /**
@@ -141,7 +142,7 @@ public final class CpuShares {
       synchronized (this) {
         queueOf(work).add(work);
       }
-      try {
+      try (WriteStep.Span _ = WriteStep.PROCESSOR.begin()) {
         for (long pause = tryToHold(work); pause > 0; pause = tryToHold(work)) {
           LockSupport.parkNanos(pause);
           stopIfCancelled.run();

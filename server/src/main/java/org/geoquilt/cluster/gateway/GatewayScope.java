@@ -18,6 +18,7 @@ import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.dispatch.QueryScope;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.SharedPlans;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.ExchangeLimits;
@@ -90,11 +91,13 @@ public final class GatewayScope extends QueryScope {
   protected void awaitAdmission(boolean narrow) {
     wide |= !narrow;
     long began = System.nanoTime();
-    await(
-        () -> {
-          admission.enter(this, !wide);
-          return null;
-        });
+    try (WriteStep.Span _ = WriteStep.ADMISSION.begin()) {
+      await(
+          () -> {
+            admission.enter(this, !wide);
+            return null;
+          });
+    }
     admitted = true;
     admissionNanos.addAndGet(System.nanoTime() - began);
   }

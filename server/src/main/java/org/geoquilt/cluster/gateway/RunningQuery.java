@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.geoquilt.cluster.dispatch.NodeUsage;
 import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.gateway.QueryStatus.State;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -77,7 +78,7 @@ final class RunningQuery implements Query, QueryLog.Entry {
       return null;
     }
     running.lock();
-    try {
+    try (WriteStep.Span _ = WriteStep.LOOKUP.begin()) {
       Batch batch = scope.metered(() -> Checkpoint.during(scope::checkpoint, this::advance));
       if (batch == null) {
         scope.finish();

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.timing.WriteTimeline;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogSpace;
@@ -102,6 +103,9 @@ final class GroupCommit {
     for (int attempt = 0; attempt < MAX_ATTEMPTS && outdated < MAX_OUTDATED; attempt++) {
       SmallLoad load = describe(request, origins, seen);
       CommitVerdict verdict = submit(load, wasInDoubt);
+      if (!(verdict instanceof CommitVerdict.Committed)) {
+        WriteTimeline.noteRetry(verdict.getClass().getSimpleName());
+      }
       switch (verdict) {
         case CommitVerdict.Committed(long version, Map<Long, Long> firstRowIds) -> {
           firstRowIds.forEach(rows()::noteNumbered);

@@ -13,6 +13,8 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.lock.RowSuccessors;
+import org.geoquilt.cluster.timing.WriteStep;
+import org.geoquilt.cluster.timing.WriteTimeline;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -434,7 +436,7 @@ public final class Load implements AutoCloseable {
   public LoadRecord commit(LoadRequest request, LoadQueries queries) {
     try {
       LoadRecord committed =
-          tryGroupCommit(request, queries).orElseGet(() -> committer.commit(request, queries));
+          tryGroupCommit(request, queries).orElseGet(() -> commitAlone(request, queries));
       onCommit.accept(committed.version());
       return committed;
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -454,6 +456,13 @@ public final class Load implements AutoCloseable {
     return commit(LoadRequest.of(label), LoadQueries.NONE);
   }
 
+  private LoadRecord commitAlone(LoadRequest request, LoadQueries queries) {
+    WriteTimeline.noteRetry("Alone");
+    try (WriteStep.Span _ = WriteStep.OWN_COMMIT.begin()) {
+      return committer.commit(request, queries);
+    }
+  }
+
   private Optional<LoadRecord> tryGroupCommit(LoadRequest request, LoadQueries queries) {
     if (!group.isPossible() || !committer.mayShareCommit() || !lease.isHeld()) {
       return Optional.empty();
@@ -463,7 +472,10 @@ public final class Load implements AutoCloseable {
     List<Sequence> used =
         PlanBuilder.concat(
             givenValues().sequencesIn(writes.base().namespace()), sequenceRestarts().drawnFrom());
-    return group.commit(request, used.stream().map(SmallLoad.SequenceOrigin::of).toList(), queries);
+    try (WriteStep.Span _ = WriteStep.RETRY.begin()) {
+      return group.commit(
+          request, used.stream().map(SmallLoad.SequenceOrigin::of).toList(), queries);
+    }
   }
 
   /**

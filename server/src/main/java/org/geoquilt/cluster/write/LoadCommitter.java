@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
@@ -147,7 +148,9 @@ final class LoadCommitter {
       deleteLabelsTakenBack();
     }
     List<Part> added = parts.staged().stream().map(StagedPart::part).toList();
-    preparation.awaitMerging(added, writes.base(), since(began));
+    try (WriteStep.Span _ = WriteStep.MERGING.begin()) {
+      preparation.awaitMerging(added, writes.base(), since(began));
+    }
     return committed;
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.cluster.lock.CommitterElection;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.metadata.LockKeeperTerm;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.Relay;
@@ -93,8 +94,8 @@ final class RpcCommitters implements Committers {
   @Override
   public CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
     int bytes = Math.toIntExact(load.bytes());
-    outstanding.acquireUninterruptibly(bytes);
-    try {
+    try (WriteStep.Span _ = WriteStep.COMMITTER.begin()) {
+      outstanding.acquireUninterruptibly(bytes);
       Optional<LockKeeperTerm> term = termFor(wasInDoubt);
       if (term.isEmpty()) {
         return own.submit(load).join();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.metadata.CommitOrder;
 
 /**
@@ -63,7 +64,9 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
 
   private void take(Turn.Stage stage, Duration allowance) {
     id = isHeld() ? id : ThreadLocalRandom.current().nextLong();
-    endings.add(committers.awaitTurn(new Turn(id, stage, scope, allowance.toNanos())));
+    try (WriteStep.Span _ = WriteStep.TURN.begin()) {
+      endings.add(committers.awaitTurn(new Turn(id, stage, scope, allowance.toNanos())));
+    }
   }
 
   boolean isHeld() {

@@ -8,6 +8,7 @@ import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.AuditEvent;
@@ -248,7 +249,12 @@ public final class AccessControl {
 
   /** A snapshot, if the work in progress is allowed by every change of rights that came before. */
   public SnapshotPin pin() {
-    SnapshotPin pin = catalog.pin();
+    try (WriteStep.Span _ = WriteStep.SNAPSHOT.begin()) {
+      return checked(catalog.pin());
+    }
+  }
+
+  private SnapshotPin checked(SnapshotPin pin) {
     try {
       catalog.users().refreshAfterPin();
       check();

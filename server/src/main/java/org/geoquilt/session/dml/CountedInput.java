@@ -3,6 +3,7 @@ package org.geoquilt.session.dml;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.data.format.copy.CopyPipeline;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -29,7 +30,10 @@ final class CountedInput extends FilterInputStream {
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    int read = in.read(target, offset, length);
+    int read;
+    try (WriteStep.Span _ = WriteStep.CLIENT.begin()) {
+      read = in.read(target, offset, length);
+    }
     // It may have waited, and so lost its turn.
     checkpoint.run();
     kept += Math.max(0, read);

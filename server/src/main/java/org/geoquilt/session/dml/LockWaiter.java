@@ -10,6 +10,7 @@ import org.geoquilt.cluster.lock.LockClaim;
 import org.geoquilt.cluster.lock.LockOutcome;
 import org.geoquilt.cluster.lock.LockSpace;
 import org.geoquilt.cluster.lock.TransactionLocks;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.activity.Backend;
@@ -41,7 +42,7 @@ record LockWaiter(StatementContext context, Runnable checkpoint) {
                 SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
           }
         };
-    try {
+    try (WriteStep.Span _ = WriteStep.LOCKS.begin()) {
       return locks.acquire(
           contested(lasting),
           contested(momentary),

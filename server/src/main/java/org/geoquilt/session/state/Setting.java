@@ -52,7 +52,7 @@ public record Setting(
    * default because only the client knows which loads are the same. Set it for any load that may be
    * retried. See journal/load-labels.md.
    */
-  static final String LOAD_LABEL = "geoquilt.load_label";
+  public static final String LOAD_LABEL = "geoquilt.load_label";
 
   /** Any text, which is stored with the label and shown in {@code system.loads}. */
   static final String LOAD_DIGEST = "geoquilt.load_digest";

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.timing.WriteStep;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -79,7 +80,10 @@ final class TransactionLabel {
     String label = name();
     Optional<String> failed = settings.failedLoadLabel();
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
-      LabelLookup found = catalog.loadRecords().lookUp(List.of(label));
+      LabelLookup found;
+      try (WriteStep.Span _ = WriteStep.LABEL.begin()) {
+        found = catalog.loadRecords().lookUp(List.of(label));
+      }
       found.committed(label).ifPresent(this::checkMayOwn);
       found.checkNotCommitted(label, user);
       lookup = found;
