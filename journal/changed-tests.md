@@ -564,3 +564,5 @@ Its memory on 32 workers is at most 38.6 MB in both builds. On 8 it was about 10
 
 **The check also found a regression that stays within the limits.** On 32 workers, the bytes through the busiest node rose from 1.1 MB to 7 to 15 for `random_8`, from 0.6 to 2 to 6 for `random_23`, and from 0.9 to 4 to 7 for `random_31`.
 That compares one run of ea273109 with seven later ones, from adb9e261 on. Nobody has sought the cause.
+
+`ReleaseNoticesTest` went with the resending that it tested. `OrphanedShufflesTest` asks the same of the rule that replaces it: a worker that was cut off for three calls drops the files of both ended queries.

@@ -10,3 +10,5 @@ But one worker still held ten scratch files, which it had written just before it
 **Test.** `ReleaseNoticesTest` failed with the resending taken out. The run that showed the bug has not been repeated with the fix.
 
 **Cost.** A gateway calls a worker that is away once a second, for up to five minutes after the last query that concerned it.
+
+Workers now [ask the gateway instead](dead-gateway-leaves-shuffle-files.md).

@@ -20,10 +20,10 @@ import org.geoquilt.geometry.KeyRanges;
 /**
  * A materialised shuffle's files on one node: for an exchange and some ranges, the source's rows by
  * partition. A shuffle file is dropped when its query ends. Since it can always be computed again,
- * it is also dropped when it has lain unused for a while, as when the gateway has died.
+ * it is also dropped when it has lain unused for a while, as under an idle cursor.
  */
 public final class ShuffleFiles implements AutoCloseable {
-  public static final Duration IDLE_LIFE = Duration.ofMinutes(5);
+  private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
 
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 
@@ -122,6 +122,10 @@ public final class ShuffleFiles implements AutoCloseable {
     return output == null || output.file == null
         ? Optional.empty()
         : Optional.of(new Lease(enter(key)));
+  }
+
+  public synchronized boolean hasAnyOf(long query) {
+    return outputs.keySet().stream().anyMatch(key -> key.query == query);
   }
 
   /** Drops the files of a query that has ended, as soon as no task uses them. */

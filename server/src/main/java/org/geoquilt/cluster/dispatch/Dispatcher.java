@@ -2,13 +2,16 @@ package org.geoquilt.cluster.dispatch;
 
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.PeerMonitor;
 import org.geoquilt.cluster.health.WorkerLoad;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.operator.memory.ShuffleFiles;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 
@@ -22,30 +25,41 @@ public record Dispatcher(
     SharedPlans sharedPlans,
     HedgeBudget hedges,
     PlanCosts costs,
-    ReleaseNotices releases) {
-  private record Ended(long query) {}
+    OrphanedShuffles orphans) {
+  private record QueryId(long query) {}
 
-  private static final RpcMethod.Unary<Ended, EmptyMessage> RELEASE =
-      new RpcMethod.Unary<>("query/Release", Ended.class, EmptyMessage.class);
-  private static final Duration RELEASE_LIMIT = Duration.ofSeconds(10);
+  private record Running(boolean running) {}
+
+  private static final RpcMethod.Unary<QueryId, EmptyMessage> RELEASE =
+      new RpcMethod.Unary<>("query/Release", QueryId.class, EmptyMessage.class);
+  private static final RpcMethod.Unary<QueryId, Running> IS_RUNNING =
+      new RpcMethod.Unary<>("query/IsRunning", QueryId.class, Running.class);
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(5);
 
   public Dispatcher(
       String node, RpcClient rpc, ClusterDirectory directory, Supplier<WorkerLoad> ownLoad) {
-    this(node, rpc, directory, new PeerMonitor(rpc, directory, ownLoad));
+    this(node, rpc, directory, new PeerMonitor(rpc, directory, ownLoad), new ShuffleFiles());
   }
 
-  private Dispatcher(String node, RpcClient rpc, ClusterDirectory directory, PeerMonitor peers) {
+  private Dispatcher(
+      String node,
+      RpcClient rpc,
+      ClusterDirectory directory,
+      PeerMonitor peers,
+      ShuffleFiles files) {
     this(
         node,
         rpc,
         directory,
         peers,
-        new ShuffleFiles(),
+        files,
         new SharedPlans(node, rpc, peers),
         new HedgeBudget(),
         new PlanCosts(),
-        new ReleaseNotices(
-            (worker, query) -> rpc.call(worker, RELEASE, new Ended(query), RELEASE_LIMIT)));
+        new OrphanedShuffles(
+            files,
+            (gateway, query) ->
+                rpc.call(gateway, IS_RUNNING, new QueryId(query), ANSWER_LIMIT).running));
   }
 
   /** Lets other nodes fetch shared plans, and say that a query has ended. */
@@ -59,10 +73,23 @@ public record Dispatcher(
         });
   }
 
+  /** For a gateway: lets workers ask whether one of its queries still runs. */
+  public static void answerForQueries(RpcServer server, LongPredicate isRunning) {
+    server.serve(IS_RUNNING, asked -> new Running(isRunning.test(asked.query)));
+  }
+
   /** Drops what is kept for a query here, and in the background at some workers. */
   public void release(long query, Set<String> workers) {
     sharedPlans.release(query);
     shuffleFiles.release(query);
-    workers.forEach(worker -> releases.send(worker, query));
+    workers.forEach(worker -> Thread.startVirtualThread(() -> releaseAt(worker, query)));
+  }
+
+  private void releaseAt(String worker, long query) {
+    try {
+      rpc.call(worker, RELEASE, new QueryId(query), ANSWER_LIMIT);
+    } catch (RpcException | SqlException _) {
+      // A worker that misses this finds it out by asking; see OrphanedShuffles.
+    }
   }
 }

@@ -65,7 +65,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
    * @param started on this node's {@link System#nanoTime}
    * @param depth that of the tasks sent from here
    */
-  public record Origin(long query, Principal principal, long started, int depth) {}
+  public record Origin(long query, String gateway, Principal principal, long started, int depth) {}
 
   private final Dispatcher dispatcher;
   private final Origin origin;
@@ -254,6 +254,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   @Override
   public final ShuffleFiles shuffleFiles() {
+    if (origin.depth > 0) {
+      dispatcher.orphans().watch(origin.query, origin.gateway);
+    }
     return dispatcher.shuffleFiles();
   }
 
@@ -306,6 +309,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
       TaskTemplate template, KeyRanges ranges, double expectedMillis, boolean acknowledge) {
     return new Task(
         origin.query,
+        origin.gateway,
         origin.principal,
         queryAgeNanos() - admissionNanos(),
         template.queryCpuNanos(),

@@ -16,6 +16,7 @@ import org.geoquilt.rpc.RpcMethod;
  * however many tasks carry them. The tables come with the task, not from the catalog, because a
  * transaction reads parts that it has not yet committed.
  *
+ * @param gateway the node that runs the query
  * @param queryAgeNanos how long the query has been running, less its wait for admission. A worker
  *     lets old tasks pass, so it would otherwise begin them all at once under load
  * @param queryCpuNanos about how much it has had of each worker so far
@@ -31,6 +32,7 @@ import org.geoquilt.rpc.RpcMethod;
  */
 public record Task(
     long query,
+    String gateway,
     Principal principal,
     long queryAgeNanos,
     long queryCpuNanos,
@@ -72,6 +74,7 @@ public record Task(
     others.replaceAll((_, _) -> next.next());
     return new Task(
         query,
+        gateway,
         principal,
         queryAgeNanos,
         queryCpuNanos,

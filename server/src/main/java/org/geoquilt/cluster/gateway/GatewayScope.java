@@ -82,7 +82,8 @@ public final class GatewayScope extends QueryScope {
       Principal principal,
       Snapshot snapshot,
       MemoryBudget memory) {
-    super(dispatcher, new Origin(query, principal, System.nanoTime(), 0), memory);
+    super(
+        dispatcher, new Origin(query, dispatcher.node(), principal, System.nanoTime(), 0), memory);
     this.admission = admission;
     this.snapshot = snapshot;
   }

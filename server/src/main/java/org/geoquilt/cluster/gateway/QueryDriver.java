@@ -66,6 +66,7 @@ public final class QueryDriver {
   /** Lets the other gateways list this one's queries, and workers fetch their shared plans. */
   public void serveOn(RpcServer server) {
     dispatcher.serveOn(server);
+    Dispatcher.answerForQueries(server, log::isRunning);
     server.serve(QueryLog.READ, _ -> log.read());
     server.serve(QueryLog.STOP, log::stop);
   }

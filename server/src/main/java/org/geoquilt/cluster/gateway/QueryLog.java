@@ -93,6 +93,10 @@ final class QueryLog {
     ended.add(status);
   }
 
+  synchronized boolean isRunning(long id) {
+    return running.containsKey(id) || writesByQuery.containsKey(id);
+  }
+
   Stopped stop(Stop request) {
     Entry query;
     synchronized (this) {

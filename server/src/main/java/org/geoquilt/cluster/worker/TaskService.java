@@ -184,6 +184,7 @@ public final class TaskService {
     Task task =
         new Task(
             query,
+            dispatcher.node(),
             new Principal(""),
             0,
             0,

@@ -86,6 +86,7 @@ final class WorkerScope extends QueryScope {
         dispatcher,
         new Origin(
             task.query(),
+            task.gateway(),
             task.principal(),
             System.nanoTime() - task.queryAgeNanos(),
             task.depth() + 1),
