@@ -57,7 +57,7 @@ public final class Amortized<V> {
 
   /** Takes the value if another task has built it meanwhile. */
   private void lookAgain() {
-    value = value != null ? value : context.memory().cache().valueIfPresent(segment, key, type);
+    value = value != null ? value : context.memory().cache().paid(segment, key, type);
   }
 
   /**
@@ -77,9 +77,10 @@ public final class Amortized<V> {
       lookAgain();
       if (value == null) {
         account.builds++;
-        V built = build.get();
-        value =
-            built == null ? null : context.memory().cache().value(segment, key, () -> built, bytes);
+        value = build.get();
+        if (value != null) {
+          context.memory().cache().keepPaid(segment, key, value, bytes.applyAsLong(value));
+        }
       }
     } finally {
       account.paid = 0;

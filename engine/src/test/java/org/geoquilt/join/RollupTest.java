@@ -21,6 +21,7 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
@@ -177,6 +178,18 @@ class RollupTest {
     second.pay(100, 1, never, _ -> 0);
 
     assertThat(second.get()).isEqualTo("built");
+  }
+
+  @Test
+  void testBuiltValueIsKeptInACacheFullOfOftenUsedOnes() {
+    Segment segment = worker.tables.get(1L).rows().getFirst().segment();
+    DerivedDataCache cache = worker.memory().cache();
+    for (int use = 0; use < 10_000; use++) {
+      cache.value(segment, use % 1000, () -> 0, _ -> 1 << 20);
+    }
+    long bytes = cache.bytes() / 8;
+    new Amortized<>(worker, segment, "key", String.class).pay(1, 1, () -> "built", _ -> bytes);
+    assertThat(new Amortized<>(worker, segment, "key", String.class).get()).isEqualTo("built");
   }
 
   private static boolean isAskedBy(String type) {

@@ -19,18 +19,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.geoquilt.storage.Segment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's one cache of what it derives from immutable segments, under one budget in bytes. Any
  * of it may go at any moment. Thread-safe. See journal/derived-data-cache.md.
  *
  * <p>Indexes come first, under admission control: only an idle one is evicted, so those in use
- * cannot push each other out in turn. Single values have the rest, under W-TinyLFU, and are held
- * softly, so that they give way to a query that needs the heap.
+ * cannot push each other out in turn. Next come the values that scans have {@linkplain #keepPaid
+ * paid for}, under LRU. Other values have the rest, under W-TinyLFU. All values are held softly, so
+ * that they give way to a query that needs the heap.
  */
 public final class DerivedDataCache {
   /** Of their part of the budget, what indexes may fill: unasked, with large blocks, and at all. */
@@ -38,6 +42,12 @@ public final class DerivedDataCache {
 
   private static final double LARGE_BLOCK_SHARE = 0.7;
   private static final double INDEX_SHARE = 0.9;
+
+  /** Of what the indexes leave, the share that paid values may fill. */
+  private static final double PAID_SHARE = 0.75;
+
+  private static final Duration REPORT_PAUSE = Duration.ofMinutes(1);
+  private static final Logger LOG = LoggerFactory.getLogger(DerivedDataCache.class);
 
   /** Reading a smaller block back from disk costs about as much as reading a large one. */
   private static final int SMALL_BLOCK_BYTES = 1024;
@@ -79,6 +89,10 @@ public final class DerivedDataCache {
   private final long idleNanos;
   private final AtomicInteger madeSinceSweep = new AtomicInteger();
   private final Cache<Key, Value> values;
+  private final LruValues<Key> paid = new LruValues<>();
+  private final AtomicLong evictedValues = new AtomicLong();
+  private volatile long reportedEvictions;
+  private volatile long reportedAt = System.nanoTime();
   private final Map<Segment, Object> identities = weakMap();
   private final Map<Segment, Map<Segment, Map<Object, Index>>> indexesByPair = weakMap();
   private final Set<Index> indexes = Collections.newSetFromMap(weakMap());
@@ -105,6 +119,7 @@ public final class DerivedDataCache {
             .softValues()
             .maximumWeight(heapLimit)
             .<Key, Value>weigher((_, value) -> Ints.saturatedCast(ENTRY_BYTES + value.bytes))
+            .evictionListener((_, _, _) -> evictedValues.incrementAndGet())
             .build();
   }
 
@@ -135,8 +150,33 @@ public final class DerivedDataCache {
     values.put(new Key(identity(segment), what), new Value(value, bytes));
   }
 
+  /**
+   * Keeps a value that was dear to build. W-TinyLFU would often refuse it, since a new key has been
+   * asked for less often than the prepared shapes that it would evict.
+   */
+  public synchronized void keepPaid(Segment segment, Object what, Object value, long bytes) {
+    paid.put(new Key(identity(segment), what), value, ENTRY_BYTES + bytes, paidLimit());
+    divideRoom();
+  }
+
+  /** Returns what {@link #keepPaid} was given, or null if the cache does not have it. */
+  public <V> V paid(Segment segment, Object what, Class<V> type) {
+    return type.cast(paid.get(new Key(identity(segment), what)));
+  }
+
+  private long paidLimit() {
+    return (long) (PAID_SHARE * (heapLimit - indexBytesBound));
+  }
+
+  private void divideRoom() {
+    paid.trimTo(paidLimit());
+    values.policy().eviction().orElseThrow().setMaximum(heapLimit - indexBytesBound - paid.bytes());
+  }
+
   public void remove(Segment segment, Object what) {
-    values.invalidate(new Key(identity(segment), what));
+    Key key = new Key(identity(segment), what);
+    values.invalidate(key);
+    paid.remove(key);
   }
 
   /** The {@link #value}, or null if the cache does not have it. */
@@ -201,14 +241,38 @@ public final class DerivedDataCache {
     indexesByPair.values().forEach(others -> others.keySet().removeIf(Segment::isClosed));
     Set<Object> gone = new HashSet<>();
     values.asMap().keySet().forEach(key -> gone.add(key.segment));
-    identities.forEach(
-        (segment, identity) -> {
-          if (!segment.isClosed()) {
-            gone.remove(identity);
-          }
-        });
+    Set<Object> open = new HashSet<>();
+    synchronized (this) {
+      identities.forEach(
+          (segment, identity) -> {
+            if (!segment.isClosed()) {
+              open.add(identity);
+            }
+          });
+      paid.removeIf(key -> !open.contains(key.segment));
+      recount();
+      divideRoom();
+    }
+    gone.removeAll(open);
     values.asMap().keySet().removeIf(key -> gone.contains(key.segment));
-    recount();
+    reportEvictions();
+  }
+
+  /** An operator learns from this line that a larger heap would spare work. */
+  private void reportEvictions() {
+    long evictions = paid.evictions() + evictedValues.get();
+    if (evictions > reportedEvictions && System.nanoTime() - reportedAt > REPORT_PAUSE.toNanos()) {
+      reportedEvictions = evictions;
+      reportedAt = System.nanoTime();
+      LOG.info(
+          "derived data takes {} MiB: join indexes {}, rollups and other indexes {}."
+              + " It has evicted {} of the latter, and {} smaller values",
+          bytes() >> 20,
+          indexBytes() >> 20,
+          paid.bytes() >> 20,
+          paid.evictions(),
+          evictedValues.get());
+    }
   }
 
   /**
@@ -253,7 +317,7 @@ public final class DerivedDataCache {
       return false;
     }
     indexBytesBound += bytes;
-    values.policy().eviction().orElseThrow().setMaximum(heapLimit - indexBytesBound);
+    divideRoom();
     index.heapBytes += bytes;
     store.run();
     return true;
@@ -310,6 +374,8 @@ public final class DerivedDataCache {
   /** What everything takes of the heap. */
   public synchronized long bytes() {
     values.cleanUp();
-    return indexBytes() + values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return indexBytes()
+        + paid.bytes()
+        + values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
   }
 }

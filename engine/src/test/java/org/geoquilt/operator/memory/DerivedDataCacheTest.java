@@ -77,9 +77,24 @@ class DerivedDataCacheTest {
   private void addSomething(DerivedDataCache cache, int bytes) {
     if (bytes % 2 == 0) {
       index(cache, bytes % 5).add(cache, bytes);
+    } else if (bytes % 3 == 0) {
+      cache.keepPaid(segment, bytes, bytes, bytes);
     } else {
       assertThat(cache.value(segment, bytes, () -> new byte[bytes], _ -> bytes)).hasSize(bytes);
     }
+  }
+
+  @Test
+  void testPaidValuesGoInTheOrderOfTheirLastUse() {
+    DerivedDataCache cache = new DerivedDataCache(HEAP, DISK, NEVER_IDLE);
+    for (String name : List.of("used", "unused", "new")) {
+      cache.paid(segment, "used", String.class);
+      cache.keepPaid(segment, name, name, 3 * LARGE);
+    }
+    cache.keepPaid(segment, "huge", "huge", HEAP);
+    assertThat(List.of("used", "unused", "new", "huge"))
+        .map(name -> cache.paid(segment, name, String.class))
+        .containsExactly("used", null, "new", null);
   }
 
   @Test

@@ -231,6 +231,12 @@ final class TableRim {
         KeyRanges keys = around.intersection(set.keys()).minus(rim.get().keys());
         Optional<Rim.Copy> copy = source.copy(set.replicas(), log, log.floor(), keys, left);
         copy.ifPresentOrElse(copies::add, () -> rest(share));
+        LOG.info(
+            "the rim of table {} has {} KiB, and {} from {}",
+            storage,
+            bytes() >> 10,
+            copy.map(made -> "gets " + (made.layer().bytes() >> 10)).orElse("could get no more"),
+            set.replicas().getFirst());
         left -= copy.map(made -> made.layer().bytes()).orElse(0L);
       }
     }
