@@ -1,0 +1,58 @@
+package org.geoquilt.cluster.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs steps of a millisecond on a simulated clock, with rests of at most six times the work. */
+class BackgroundThrottleTest {
+  private static final long MILLI = 1_000_000;
+  private static final long MILLIS_IN_ALL = 60_000;
+
+  /** The parts of all time in which it worked while the cores were idle, and while they were not. */
+  private record Shares(double idle, double busy) {}
+
+  private static Shares work(LongPredicate isBusyAtMilli) {
+    AtomicLong now = new AtomicLong();
+    Runnable throttle =
+        new BackgroundThrottle(
+            () -> isBusyAtMilli.test(now.get() / MILLI), 6, now::get, now::addAndGet);
+    double idle = 0;
+    double busy = 0;
+    while (now.get() < MILLIS_IN_ALL * MILLI) {
+      if (isBusyAtMilli.test(now.getAndAdd(MILLI) / MILLI)) {
+        busy++;
+      } else {
+        idle++;
+      }
+      throttle.run();
+    }
+    return new Shares(idle / MILLIS_IN_ALL, busy / MILLIS_IN_ALL);
+  }
+
+  @Test
+  void testIdleCoresAreUsedAllTheTime() {
+    assertThat(work(_ -> false).idle()).isEqualTo(1);
+  }
+
+  @Test
+  void testGapsBetweenTasksAreUsedAndTasksAreLeftAlone() {
+    Shares shares = work(milli -> milli % 47 < 25);
+
+    assertThat(shares.idle()).isGreaterThan(0.35);
+    assertThat(shares.busy()).isLessThan(0.06);
+  }
+
+  /** Short gaps must not end its rests without giving it time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 8})
+  void testBusyCoresLeaveItASeventh(int idlePercent) {
+    Shares shares = work(milli -> milli % 100 >= idlePercent);
+
+    assertThat(shares.idle() + shares.busy()).isBetween(0.135, 0.15);
+  }
+}
