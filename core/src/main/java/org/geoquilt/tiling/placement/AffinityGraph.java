@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +154,21 @@ final class AffinityGraph {
 
   IntList neighbours(int node) {
     return neighbours.get(node);
+  }
+
+  /** Returns the ties all of whose nodes are among these. */
+  List<Tie> tiesWithin(int[] some) {
+    BitSet within = new BitSet();
+    Arrays.stream(some).forEach(within::set);
+    List<Tie> found = new ArrayList<>();
+    for (int node : some) {
+      for (Tie tie : tiesByNode.get(node)) {
+        if (tie.nodes[0] == node && Arrays.stream(tie.nodes).allMatch(within::get)) {
+          found.add(tie);
+        }
+      }
+    }
+    return found;
   }
 
   /** For each region, the work that the node shares with other nodes of that region. */

@@ -1,11 +1,14 @@
 package org.geoquilt.tiling.placement;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.geoquilt.tiling.Layout;
@@ -20,8 +23,8 @@ import org.geoquilt.tiling.sampling.Sample;
  * pieces that lie far apart. journal/dense-areas.md has the figures.
  */
 final class DenseAreas {
-  /** With fewer regions, a city fills too few of them to be worth the longer borders. */
-  private static final int LEAST_REGIONS = 16;
+  /** With fewer regions, neither cities nor heaps of shapes are worth longer borders. */
+  static final int LEAST_REGIONS = 16;
 
   /** A tile is dense above this many times the density of the sparsest quarter of the work. */
   private static final double DENSE = 64;
@@ -52,16 +55,25 @@ final class DenseAreas {
     pieces.forEach(piece -> Arrays.stream(piece).forEach(inPieces::set));
   }
 
-  /** Divides all tiles into regions of equal weight, and gives each the same number of pieces. */
-  List<int[]> divide() {
+  /**
+   * Divides all tiles into regions of equal weight, and gives each the same number of pieces. In
+   * each round of dealing, the piece with the most pairs goes to the region with the fewest.
+   *
+   * @param pairs each tile's work on {@link Overlaps}, where a mean region's whole work is 1
+   */
+  List<int[]> divide(double[] pairs) {
     int[] sparse = IntStream.range(0, graph.size()).filter(tile -> !inPieces.get(tile)).toArray();
-    List<int[]> divided = new ArrayList<>();
-    for (int[] part : new RStarSplit(graph).divide(sparse, regions)) {
-      IntList tiles = new IntArrayList(part);
-      for (int piece = divided.size(); piece < pieces.size(); piece += regions) {
-        tiles.addElements(tiles.size(), pieces.get(piece));
+    List<int[]> divided =
+        new ArrayList<>(new EquitableSplit(graph, pairs, regions).divide(sparse, regions));
+    Comparator<int[]> byPairs =
+        Comparator.comparingDouble(
+            tiles -> Arrays.stream(tiles).mapToDouble(at -> pairs[at]).sum());
+    for (List<int[]> round : Lists.partition(pieces, regions)) {
+      List<int[]> heaviestFirst = round.stream().sorted(byPairs.reversed()).toList();
+      divided.sort(byPairs);
+      for (int at = 0; at < regions; at++) {
+        divided.set(at, Ints.concat(divided.get(at), heaviestFirst.get(at)));
       }
-      divided.add(tiles.toIntArray());
     }
     return divided;
   }

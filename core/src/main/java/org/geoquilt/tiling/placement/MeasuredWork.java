@@ -93,8 +93,15 @@ public final class MeasuredWork {
     return mirrors.stream().anyMatch(hot::contains);
   }
 
-  /** Returns how many times the mean work a region can have before its tasks wait notably. */
+  /**
+   * Returns how many times the mean work a region can have before its tasks wait notably. There is
+   * none while a hot worker is overloaded. The others are then idle only because it holds up the
+   * queries, and will have more to do as soon as it is relieved.
+   */
   double headroom() {
+    if (hot.stream().map(profiles::get).anyMatch(one -> one.crowd() > WorkProfile.MOST_CROWD)) {
+      return 1;
+    }
     return WorkProfile.EASY_UTILISATION
         / profiles.values().stream().mapToDouble(WorkProfile::utilisation).average().orElseThrow();
   }

@@ -24,10 +24,10 @@ import org.geoquilt.tiling.sampling.Sample;
  *
  * <p>The workers form {@link MirrorGroups}, and each group holds one region of the map. {@link
  * TileSplitter} makes the tiles. Their regions are then chosen twice. The fresh choice divides the
- * tiles by {@link RStarSplit}, deals out the {@link DenseAreas}, improves that by {@link GainLoss},
- * and cuts each region into shards. The amended choice keeps the present shards, and moves as few
- * whole ones as it can, by the same gain and loss. It is taken unless it is much worse than the
- * fresh one.
+ * tiles by {@link EquitableSplit}, deals out the {@link DenseAreas}, improves that by {@link
+ * GainLoss}, and cuts each region into shards. The amended choice keeps the present shards, and
+ * moves as few whole ones as it can, by the same gain and loss. It is taken unless it is much worse
+ * than the fresh one.
  *
  * <p>The weights that all this goes by are a guess from the rows. Once queries have shown where the
  * work really lies, {@link #follow} moves shards by that.
@@ -122,14 +122,15 @@ public final class Placement {
   public static Layout plan(
       Layout current, Sample stored, Sample incoming, Map<String, String> hosts, int minTiles) {
     Sample all = Sample.merge(List.of(stored, incoming));
+    MirrorGroups groups = new MirrorGroups(current, new FailureDomains(hosts));
+    Sample pairs = groups.size() < DenseAreas.LEAST_REGIONS ? Sample.NONE : Overlaps.of(all);
     boolean mostlyNew = stored.weight() <= incoming.weight();
     Layout tiles = TileSplitter.cut(TileCosts.forCopying(current), all, hosts.size(), minTiles);
     for (int round = 0; round < ESTIMATES && mostlyNew; round++) {
-      tiles = TileSplitter.cut(TileCosts.estimated(tiles, all), all, hosts.size(), minTiles);
+      tiles = TileSplitter.cut(TileCosts.estimated(tiles, all, pairs), all, hosts.size(), minTiles);
     }
-    MirrorGroups groups = new MirrorGroups(current, new FailureDomains(hosts));
     Placement placement = new Placement(current, groups, tiles, stored, all);
-    Candidate fresh = placement.fresh();
+    Candidate fresh = placement.fresh(pairs);
     if (stored.weight() <= incoming.weight() / 4 || !hasShards(current)) {
       return fresh.layout;
     }
@@ -153,7 +154,8 @@ public final class Placement {
       if (Arrays.stream(byTile).sum() == 0) {
         return current;
       }
-      tiles = TileSplitter.cut(WorkWeights.blended(tiles, byTile), rows, hosts.size(), minTiles);
+      tiles =
+          TileSplitter.cutInPlace(WorkWeights.blended(tiles, byTile), rows, hosts.size(), minTiles);
     }
     FailureDomains domains = new FailureDomains(hosts);
     Placement placement =
@@ -162,6 +164,10 @@ public final class Placement {
         placement
             .byWork(placement.cutter.lasting(tiles), work, Double.POSITIVE_INFINITY)
             .greatestLoad();
+    if (before <= LayoutDrift.MOST_LOAD) {
+      // The measurements are no more exact than that.
+      return current;
+    }
     double mostLoad = Math.clamp(work.headroom(), MOST_LOAD_BY_WORK, MOST_LOAD_WITH_HEADROOM);
     Candidate after =
         placement.amended(shards -> placement.byWork(shards, work, mostLoad), mostLoad);
@@ -231,8 +237,9 @@ public final class Placement {
     return graph.coarsened(singleTiles()).cut(regionOfTile);
   }
 
-  private Candidate fresh() {
-    int[] divided = graph.numbered(matched(denseAreas.divide()));
+  private Candidate fresh(Sample pairs) {
+    double[] pairsByTile = pairs.times(groups.size()).weigh(tiles.cells());
+    int[] divided = graph.numbered(matched(denseAreas.divide(pairsByTile)));
     CopyCosts costs = copyCosts(singleTiles());
     GainLoss regions =
         new GainLoss(graph, costs, groups, StripedSlices.evened(graph, divided, groups.size()));

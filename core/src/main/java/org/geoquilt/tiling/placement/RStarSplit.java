@@ -72,15 +72,25 @@ final class RStarSplit {
       margins[size - taken] += after.margin();
     }
     Cut best = null;
-    int fewest = Math.max(1, (int) (groups * LEAST_FILL));
+    int fewest = fewestOnASide(groups);
     for (int groupsBefore = fewest; groupsBefore <= groups - fewest; groupsBefore++) {
-      int even = nearest(weightBefore, weightBefore[size] * groupsBefore / groups);
-      int position = Math.clamp(even, groupsBefore, size - (groups - groupsBefore));
+      int position = evenPosition(weightBefore, groupsBefore, groups);
       if (best == null || margins[position] < best.margin) {
         best = new Cut(sorted, position, groupsBefore, margins[position]);
       }
     }
     return best;
+  }
+
+  static int fewestOnASide(int groups) {
+    return Math.max(1, (int) (groups * LEAST_FILL));
+  }
+
+  /** Returns where to cut sorted tiles, so that all groups can be equal and none is empty. */
+  static int evenPosition(double[] weightBefore, int groupsBefore, int groups) {
+    int size = weightBefore.length - 1;
+    int even = nearest(weightBefore, weightBefore[size] * groupsBefore / groups);
+    return Math.clamp(even, groupsBefore, size - (groups - groupsBefore));
   }
 
   private static int nearest(double[] ascending, double wanted) {

@@ -25,6 +25,13 @@ public final class TileCosts {
   /** What a pair costs, over the row that makes it. Fitted to measured weights, roughly. */
   private static final double PAIR_COST = 0.25;
 
+  /**
+   * Only this part of the work on {@link Overlaps} counts as weight. It keeps gain and loss from
+   * undoing the {@link EquitableSplit}. More would make the regions' rows unequal, and draw their
+   * borders through the heaps of shapes.
+   */
+  private static final double OF_OVERLAPS = 0.2;
+
   /** A shape on more tiles than this is a giant, whose box says little of what it covers. */
   private static final int LARGEST_SHAPE = 64;
 
@@ -33,8 +40,10 @@ public final class TileCosts {
   /**
    * A row makes a pair with each shape that lies over it, so its cost grows with the <em>depth</em>
    * of its tile: how many times over the boxes of the shapes cover it.
+   *
+   * @param pairs the {@link Overlaps} of the rows
    */
-  static Layout estimated(Layout layout, Sample rows) {
+  static Layout estimated(Layout layout, Sample rows, Sample pairs) {
     List<Tile> tiles = layout.tiles();
     double[] depths = new double[tiles.size()];
     for (Sample.Shape shape : rows.shapes()) {
@@ -49,6 +58,9 @@ public final class TileCosts {
     double[] work = new double[depths.length];
 
     Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + PAIR_COST * depths[tile]));
+    double[] byTile = pairs.weigh(layout.cells());
+    double scale = OF_OVERLAPS * Arrays.stream(work).sum();
+    Arrays.setAll(work, tile -> work[tile] + scale * byTile[tile]);
     return forCopying(towards(layout, work));
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
@@ -71,10 +72,25 @@ final class TileSplitter {
    * now.
    */
   static Layout cut(Layout current, Sample rows, int workers, int minTiles) {
+    return cut(current, rows, workers, minTiles, _ -> false);
+  }
+
+  /** The same, but tiles on different workers never merge, so no row has to move. */
+  static Layout cutInPlace(Layout current, Sample rows, int workers, int minTiles) {
+    return cut(
+        current,
+        rows,
+        workers,
+        minTiles,
+        cell -> current.replicaSets(KeyRanges.of(cell)).size() > 1);
+  }
+
+  private static Layout cut(
+      Layout current, Sample rows, int workers, int minTiles, Predicate<Cell> mustSplit) {
     Sample sample = current.workOf(rows);
     double limit = limit(sample.weight(), workers, minTiles);
     int leastTiles = Math.max(minTiles, workers * LEAST_TILES_PER_WORKER);
-    List<Cell> cells = new TileSplitter(sample).cells(current, limit, leastTiles);
+    List<Cell> cells = new TileSplitter(sample).cells(current, limit, leastTiles, mustSplit);
     return weighed(cells, current, rows);
   }
 
@@ -109,7 +125,8 @@ final class TileSplitter {
     return new Layout(tiles);
   }
 
-  private List<Cell> cells(Layout current, double limit, int leastTiles) {
+  private List<Cell> cells(
+      Layout current, double limit, int leastTiles, Predicate<Cell> mustSplit) {
     PriorityQueue<Leaf> leaves =
         new PriorityQueue<>(
             Comparator.comparingDouble((Leaf leaf) -> -leaf.divisible)
@@ -123,7 +140,8 @@ final class TileSplitter {
       boolean splits =
           leaf.divisible > limit
               || finished.size() + leaves.size() + 1 < leastTiles
-              || (leaf.divisible > COSTLY_MERGE * limit && scattered(current, leaf.cell));
+              || (leaf.divisible > COSTLY_MERGE * limit && scattered(current, leaf.cell))
+              || mustSplit.test(leaf.cell);
       if (splits && leaf.cell.level() < Grid.LEVELS) {
         leaf.cell.children().forEach(child -> leaves.add(leaf(child)));
       } else {

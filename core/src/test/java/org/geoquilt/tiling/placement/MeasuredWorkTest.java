@@ -111,6 +111,37 @@ class MeasuredWorkTest {
     assertThat(partCopied(before, easy)).isLessThan(0.75 * partCopied(before, busy));
   }
 
+  /** The others look idle only because the overloaded group holds up every query. */
+  @Test
+  void testOverloadedRegionGivesAsIfThereWereNoTimeToSpare() {
+    Layout before = fresh(24);
+    SimulatedWork work = hotRegion(before, 2.5);
+    MeasuredWork measured = work.overloaded().measure(before, random, 0.3, _ -> 1);
+
+    assertThat(work.busiest(Placement.follow(before, ROWS, measured, hosts, 0))).isLessThan(1.15);
+  }
+
+  /** Tiles that were cut fine while they were hot must not merge across borders afterwards. */
+  @Test
+  void testNoRowsMoveBetweenRegionsThatAreNotHot() {
+    Layout first = fresh(48);
+    KeyRanges earlier = first.rangesByWorker().get("w9");
+    Layout before =
+        follow(first, new SimulatedWork(priced(key -> earlier.contains(key) ? 100 : 1), _ -> 1), 1);
+    KeyRanges hot = before.rangesByWorker().get("w0");
+    SimulatedWork work = hotRegion(before, 3);
+    MeasuredWork measured = work.measure(before, random, 0.3, _ -> 1, "w0"::equals);
+
+    Layout after = Placement.follow(before, ROWS, measured, hosts, 0);
+
+    assertThat(after).isNotEqualTo(before);
+    assertThat(after.rangesByWorker())
+        .allSatisfy(
+            (worker, keys) ->
+                assertThat(keys.minus(hot).minus(before.rangesByWorker().get(worker)))
+                    .isEqualTo(KeyRanges.NONE));
+  }
+
   @Test
   void testRegionThatIsBusyOnlyNowKeepsItsShards() {
     Layout before = fresh(24);

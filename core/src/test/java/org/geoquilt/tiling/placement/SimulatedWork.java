@@ -20,8 +20,18 @@ import org.geoquilt.tiling.sampling.WorkProfile;
  *
  * @param truth where the work really lies
  * @param speeds of each worker
+ * @param crowd how many tasks wait at a worker that has over one and a half times the mean work
  */
-public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
+public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, double crowd) {
+  public SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
+    this(truth, speeds, 0);
+  }
+
+  /** Returns the same work, for which many tasks wait at the busiest workers. */
+  SimulatedWork overloaded() {
+    return new SimulatedWork(truth, speeds, 2 * WorkProfile.MOST_CROWD);
+  }
+
   private static final int QUERIES = 300;
 
   /** The keys that a worker's traces find in half a minute. */
@@ -93,7 +103,7 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds) {
                       100,
                       100 * utilisation * cpu,
                       100 * utilisation * busy,
-                      0,
+                      cpu > 1.5 ? 100 * crowd : 0,
                       1,
                       places,
                       1,

@@ -13,7 +13,9 @@ class BackgroundThrottleTest {
   private static final long MILLI = 1_000_000;
   private static final long MILLIS_IN_ALL = 60_000;
 
-  /** The parts of all time in which it worked while the cores were idle, and while they were not. */
+  /**
+   * The parts of all time in which it worked while the cores were idle, and while they were not.
+   */
   private record Shares(double idle, double busy) {}
 
   private static Shares work(LongPredicate isBusyAtMilli) {

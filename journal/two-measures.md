@@ -1,0 +1,1 @@
+# Regions are equal in rows and in overlapping shapes
