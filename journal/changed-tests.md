@@ -566,3 +566,4 @@ Its memory on 32 workers is at most 38.6 MB in both builds. On 8 it was about 10
 That compares one run of ea273109 with seven later ones, from adb9e261 on. Nobody has sought the cause.
 
 `ReleaseNoticesTest` went with the resending that it tested. `OrphanedShufflesTest` asks the same of the rule that replaces it: a worker that was cut off for three calls drops the files of both ended queries.
+**`SpareCoresTest` became `BacklogTest`.** It tested `SpareCores.both`, which `Backlog` has replaced. The new test also demands that each step runs once, and that a failure reaches the owner after the other steps have run.

@@ -7,7 +7,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -87,26 +86,12 @@ public final class SpareCores implements Executor {
   }
 
   /**
-   * Does two things, the second on a spare core if one takes it up before the first is done.
-   * Neither runs any longer when this returns or throws, so each may change what is its own.
+   * Starts work that may outlast the statement, if that is a bulk one and a core is spare.
+   *
+   * @return whether it did
    */
-  public static void both(Runnable first, Runnable second) {
-    FutureTask<Void> other = new FutureTask<>(second, null);
-    if (CURRENT.isBound() && CURRENT.get().isBulk) {
-      CURRENT.get().tryFork(other);
-    }
-    try {
-      first.run();
-    } finally {
-      // A task runs only once, on the thread that comes first.
-      other.run();
-      try {
-        Uninterruptibles.getUninterruptibly(other);
-      } catch (ExecutionException _) {
-        // It is thrown below, unless the first has failed too.
-      }
-    }
-    await(other);
+  static boolean tryStart(Runnable work) {
+    return CURRENT.isBound() && CURRENT.get().isBulk && tryOnSpareCore(work);
   }
 
   /** Waits for forked work, and passes this thread's {@link Checkpoint} meanwhile. */
@@ -132,6 +117,17 @@ public final class SpareCores implements Executor {
   }
 
   private boolean tryFork(Runnable work) {
+    return tryOnSpareCore(
+        () ->
+            Checkpoint.during(
+                this::stopIfEnded,
+                () -> {
+                  work.run();
+                  return null;
+                }));
+  }
+
+  private static boolean tryOnSpareCore(Runnable work) {
     if (!FREE.tryAcquire()) {
       return false;
     }
@@ -145,14 +141,9 @@ public final class SpareCores implements Executor {
     }
   }
 
-  private void runAndRelease(Runnable work) {
+  private static void runAndRelease(Runnable work) {
     try {
-      Checkpoint.during(
-          this::stopIfEnded,
-          () -> {
-            work.run();
-            return null;
-          });
+      work.run();
     } finally {
       FREE.release();
     }

@@ -19,6 +19,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.locationtech.jts.geom.Geometry;
@@ -35,7 +36,7 @@ class GiantCostTest {
     Geometry coast = coast();
     try (PartSorter spool =
         new PartSorter(
-            1, new SegmentSchema(List.of(Type.GEOMETRY), 0), Volume.of(scratch), (_, _) -> {})) {
+            1, new SegmentSchema(List.of(Type.GEOMETRY), 0), Volume.of(scratch), new Sampler(1))) {
       spool.append(new Batch(1, List.of(Vector.of(Type.GEOMETRY, coast))));
       spool.finish();
       CountingOutputStream replica = new CountingOutputStream(OutputStream.nullOutputStream());

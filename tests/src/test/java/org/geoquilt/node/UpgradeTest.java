@@ -30,6 +30,8 @@ import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.LegacyFormat;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.RunHeap;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -371,7 +373,12 @@ class UpgradeTest {
     List<Type> types = List.of(Type.INTEGER, Type.TEXT);
     PartIdentity part = new PartIdentity(owner, 39, LegacyFormat.nonce(39));
     try (PartSorter rows =
-            new PartSorter(part, new SegmentSchema(types, -1), Volume.of(directory), (_, _) -> {});
+            new PartSorter(
+                part,
+                new SegmentSchema(types, -1),
+                Volume.of(directory),
+                RunHeap.NONE,
+                () -> new Sampler(1));
         OutputStream out = Files.newOutputStream(own)) {
       rows.append(
           Batch.ofRows(

@@ -18,6 +18,7 @@ import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -55,7 +56,7 @@ public final class StorageBenchmark {
   private static PartRef load(Atlas atlas, SegmentStore store, Path directory) {
     long rows = atlas.ids(AtlasTable.SIGHTINGS);
     long spooling = 0;
-    try (PartSorter spool = new PartSorter(1, SIGHTINGS, Volume.of(directory), (_, _) -> {})) {
+    try (PartSorter spool = new PartSorter(1, SIGHTINGS, Volume.of(directory), new Sampler(1))) {
       for (long first = 0; first < rows; first += Batch.TARGET_ROWS) {
         Batch batch = sightings(atlas, first, Math.min(rows, first + Batch.TARGET_ROWS));
         spooling -= cpuNanos();

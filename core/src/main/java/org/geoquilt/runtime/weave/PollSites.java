@@ -75,7 +75,7 @@ record PollSites(boolean onEntry, BitSet jumps) {
   /** A call from numbers to a number counts: if it has a loop of its own, it polls there. */
   private static boolean isArithmetic(CodeElement element) {
     return switch (element) {
-      case InvokeInstruction call -> isOfNumbers(call.typeSymbol());
+      case InvokeInstruction call -> isOfNumbers(call.typeSymbol()) || readsWord(call);
       case InvokeDynamicInstruction _,
           NewObjectInstruction _,
           NewPrimitiveArrayInstruction _,
@@ -84,6 +84,12 @@ record PollSites(boolean onEntry, BitSet jumps) {
           false;
       default -> true;
     };
+  }
+
+  /** A handle reads several bytes of an array as one number. */
+  private static boolean readsWord(InvokeInstruction call) {
+    return call.owner().name().equalsString("java/lang/invoke/VarHandle")
+        && call.name().equalsString("get");
   }
 
   private static boolean isOfNumbers(MethodTypeDesc type) {

@@ -1,6 +1,7 @@
 package org.geoquilt.tiling.sampling;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,6 +24,11 @@ public final class Sampler {
   private static final int MOST_WORKERS = 1024;
 
   private final int keyLimit;
+
+  /** For 400 workers these are three million, which as objects would cost more than their rows. */
+  private final LongArrayList drawnKeys = new LongArrayList();
+
+  private final List<Sample.Shape> drawnShapes = new ArrayList<>();
   private final WeightedReservoir<Long> keys;
   private final WeightedReservoir<Sample.Shape> shapes;
 
@@ -31,8 +37,8 @@ public final class Sampler {
     int shares = Math.clamp(workers, 1, MOST_WORKERS);
     SplittableRandom random = new SplittableRandom(shares);
     keyLimit = keysFor(workers);
-    keys = new WeightedReservoir<>(keyLimit * DRAWS_PER_KEY, random);
-    shapes = new WeightedReservoir<>(shares * SHAPES_PER_WORKER, random);
+    keys = new WeightedReservoir<>(keyLimit * DRAWS_PER_KEY, drawnKeys, random);
+    shapes = new WeightedReservoir<>(shares * SHAPES_PER_WORKER, drawnShapes, random);
   }
 
   /** How many keys are enough to divide rows among this many workers. */
@@ -43,6 +49,13 @@ public final class Sampler {
   /** One row, whose geometry may be null if it is a point. */
   public void add(Geometry geometry, Presence row) {
     add(row, geometry == null ? 0 : geometry.getNumPoints());
+  }
+
+  /** Adds the points that have these keys. */
+  public void addPoints(long[] homeKeys) {
+    for (long key : homeKeys) {
+      addWeight(key, 1);
+    }
   }
 
   /** One row. Only an ordinary shape's vertices are counted from the argument. */
@@ -92,7 +105,7 @@ public final class Sampler {
 
   /** That of {@link #sample}, which takes far longer. */
   public double weight() {
-    return Arrays.stream(keys.weights()).sum();
+    return keys.weight();
   }
 
   /** Of all the rows so far. */
@@ -100,9 +113,8 @@ public final class Sampler {
     double[] shapeWeights = shapes.weights();
     List<Sample.Shape> kept =
         IntStream.range(0, shapeWeights.length)
-            .mapToObj(shape -> standingFor(shapes.items().get(shape), shapeWeights[shape]))
+            .mapToObj(shape -> standingFor(drawnShapes.get(shape), shapeWeights[shape]))
             .toList();
-    long[] drawn = keys.items().stream().mapToLong(Long::longValue).toArray();
-    return Sample.sorting(drawn, keys.weights(), kept).thinned(keyLimit);
+    return Sample.sorting(drawnKeys.toLongArray(), keys.weights(), kept).thinned(keyLimit);
   }
 }

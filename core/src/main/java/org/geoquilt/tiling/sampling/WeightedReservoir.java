@@ -1,7 +1,6 @@
 package org.geoquilt.tiling.sampling;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -16,11 +15,13 @@ final class WeightedReservoir<T> {
 
   private final int capacity;
   private final SplittableRandom random;
-  private final List<T> items = new ArrayList<>();
+  private final List<T> items;
   private final DoubleArrayList weights = new DoubleArrayList();
   private double threshold = 1;
 
-  WeightedReservoir(int capacity, SplittableRandom random) {
+  /** It keeps its items in the given list, which must be empty. */
+  WeightedReservoir(int capacity, List<T> items, SplittableRandom random) {
+    this.items = items;
     this.capacity = capacity;
     this.random = random;
   }
@@ -51,8 +52,8 @@ final class WeightedReservoir<T> {
     weights.size(kept);
   }
 
-  List<T> items() {
-    return items;
+  double weight() {
+    return weights.doubleStream().sum();
   }
 
   double[] weights() {

@@ -112,7 +112,7 @@ public final class TableWriter extends ConcatenatedSource {
   }
 
   private PartSorter newSorter(SegmentSchema schema) {
-    sorters.add(new PartSorter(plan.id(), schema, spools.scratch(), sampler::add));
+    sorters.add(new PartSorter(plan.id(), schema, spools.scratch(), sampler));
     return sorters.getLast();
   }
 

@@ -49,6 +49,28 @@ public final class FootprintBuilder {
     }
   }
 
+  /** Most keys are in the ranges already, so the search that shows it has no branches. */
+  void addAll(long[] keys) {
+    long[] bounds = paddedBounds();
+    for (long key : keys) {
+      int below = 0;
+      for (int step = bounds.length / 2; step > 0; step /= 2) {
+        below += step & (int) ((bounds[below + step - 1] - key - 1) >> (Long.SIZE - 1));
+      }
+      if (below % 2 == 0) {
+        add(key);
+      }
+    }
+  }
+
+  /** Returns the bounds, and then greater ones than any key, up to a power of two. */
+  private long[] paddedBounds() {
+    long[] bounds = ranges.bounds();
+    long[] padded = Arrays.copyOf(bounds, 2 * Integer.highestOneBit(bounds.length + 1));
+    Arrays.fill(padded, bounds.length, padded.length, Long.MAX_VALUE);
+    return padded;
+  }
+
   void add(long key) {
     if (!ranges.contains(key)) {
       pendingKeys.add(key);

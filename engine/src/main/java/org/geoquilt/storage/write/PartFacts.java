@@ -76,9 +76,7 @@ public record PartFacts(long rows, KeyRanges footprint, GeometrySummary geometry
     }
 
     void addTombstones(long[] keys) {
-      for (long key : keys) {
-        footprint.add(key);
-      }
+      footprint.addAll(keys);
       rows += keys.length;
     }
 

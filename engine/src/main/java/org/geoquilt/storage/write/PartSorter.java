@@ -7,15 +7,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.Grid;
@@ -26,6 +25,7 @@ import org.geoquilt.runtime.SpareCores;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -45,32 +45,39 @@ public final class PartSorter implements AutoCloseable {
   /** The shapes of a batch are placed in so many slices, on spare cores. */
   private static final int SLICES = 8;
 
-  /** Learns of each row as it is added, to weigh it. Of a point it may get only the key. */
-  public interface Observer {
-    void added(Geometry geometry, Presence presence);
-  }
+  private static final Executor SORTING_THREADS =
+      work -> Thread.ofPlatform().daemon().name("sort").start(work);
 
   private final PartIdentity part;
   private final SegmentSchema schema;
-  private final Observer observer;
+  private final Supplier<Sampler> sampler;
 
   private final SortedRuns runs;
   private final PartFacts.Collector facts = new PartFacts.Collector();
   private RowBuffer buffer;
   private int flushes;
-  private CompletableFuture<Void> sorting = CompletableFuture.completedFuture(null);
+
+  /** It completes when all that was left to other threads has ended. */
+  private volatile CompletableFuture<Void> sorting = CompletableFuture.completedFuture(null);
+
   private volatile SqlException damage;
 
   /** For a part that no catalog will list. */
-  public PartSorter(long part, SegmentSchema schema, Volume scratch, Observer observer) {
-    this(PartIdentity.outsideAnyCluster(part), schema, scratch, observer);
+  public PartSorter(long part, SegmentSchema schema, Volume scratch, Sampler sampler) {
+    this(PartIdentity.outsideAnyCluster(part), schema, scratch, RunHeap.NONE, () -> sampler);
   }
 
-  public PartSorter(PartIdentity part, SegmentSchema schema, Volume scratch, Observer observer) {
+  /** Each row is shown to the sampler that the supplier gives as the row is added. */
+  public PartSorter(
+      PartIdentity part,
+      SegmentSchema schema,
+      Volume scratch,
+      RunHeap heap,
+      Supplier<Sampler> sampler) {
     this.part = part;
     this.schema = schema;
-    this.observer = observer;
-    runs = new SortedRuns(part, KeyRanges.ALL, scratch);
+    this.sampler = sampler;
+    runs = new SortedRuns(part, KeyRanges.ALL, scratch, heap);
     buffer = new RowBuffer(schema);
   }
 
@@ -82,7 +89,9 @@ public final class PartSorter implements AutoCloseable {
   /** Adds rows with all the table's columns, and gives them ids. */
   public void append(Batch batch) {
     long first = nextRowId();
-    append(batch, LongStream.range(first, first + batch.size()).toArray());
+    long[] rowIds = new long[batch.size()];
+    Arrays.setAll(rowIds, row -> first + row);
+    append(batch, rowIds);
   }
 
   /** The same, with ids that no other row of the table has. */
@@ -93,10 +102,7 @@ public final class PartSorter implements AutoCloseable {
       long[] keys = keysOf(points, rowIds);
       buffer.addPoints(rowIds, keys, points, true);
       facts.add(points, keys);
-      for (long key : keys) {
-        observer.added(
-            null, new Presence(SpatialForm.POINT, key, Box.EMPTY, List.of(), KeyRanges.NONE));
-      }
+      sampler.get().addPoints(keys);
     } else {
       appendGeometries(tiled == null ? null : tiled.flat(), rowIds);
     }
@@ -132,7 +138,7 @@ public final class PartSorter implements AutoCloseable {
       } else {
         facts.addTombstone(presences[row]);
       }
-      observer.added(shapes[row], presences[row]);
+      sampler.get().add(shapes[row], presences[row]);
     }
     Arrays.stream(summaries).filter(Objects::nonNull).forEach(facts::add);
   }
@@ -162,7 +168,9 @@ public final class PartSorter implements AutoCloseable {
 
   private static long[] keysOf(PointColumn points, long[] rowIds) {
     long[] keys = new long[points.x().length];
-    Arrays.setAll(keys, row -> Grid.key(points.x()[row], points.y()[row], rowIds[row]));
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = Grid.key(points.x()[row], points.y()[row], rowIds[row]);
+    }
     return keys;
   }
 
@@ -214,20 +222,24 @@ public final class PartSorter implements AutoCloseable {
 
   /** The same, calling {@code pause} every few thousand rows. */
   public void flush(Runnable pause) {
-    awaitSorting();
     if (buffer.rows() > 0) {
       takeBuffer(pause).run();
     }
+    await(sorting);
   }
 
-  /** Sorts them on another thread, beside which a second buffer fills. Errors come later. */
-  public void flushInBackground() {
-    awaitSorting();
-    if (buffer.rows() > 0) {
-      sorting =
-          CompletableFuture.runAsync(
-              takeBuffer(() -> {}), Thread.ofPlatform().daemon().name("sort")::start);
+  /**
+   * Sorts them on another thread, beside any earlier ones, while the next buffer fills.
+   *
+   * @return what waits until the sort has ended, and throws if it has failed
+   */
+  public Runnable flushInBackground() {
+    if (buffer.rows() == 0) {
+      return () -> {};
     }
+    CompletableFuture<Void> own = CompletableFuture.runAsync(takeBuffer(() -> {}), SORTING_THREADS);
+    sorting = CompletableFuture.allOf(sorting, own);
+    return () -> await(own);
   }
 
   private Runnable takeBuffer(Runnable pause) {
@@ -237,9 +249,9 @@ public final class PartSorter implements AutoCloseable {
     return () -> runs.add(out -> full.writeSorted(part, out, pause), pause);
   }
 
-  private void awaitSorting() {
+  private static void await(CompletableFuture<Void> work) {
     try {
-      sorting.join();
+      work.join();
     } catch (CompletionException failed) {
       Throwables.throwIfUnchecked(failed.getCause());
       throw failed;
@@ -258,11 +270,11 @@ public final class PartSorter implements AutoCloseable {
     return facts.facts();
   }
 
-  /** Once it is finished, keeps the rows on the heap if they are granted so many bytes. */
-  public void cacheIf(LongPredicate granted) {
-    if (granted.test(runs.bytes())) {
-      runs.cache();
-    }
+  /** The same, but it leaves the sorting to other threads. Segments wait for them. */
+  public PartFacts finishInBackground() {
+    var _ = flushInBackground();
+    sorting = sorting.thenRunAsync(() -> runs.finish(() -> {}), SORTING_THREADS);
+    return facts.facts();
   }
 
   public long part() {
@@ -283,6 +295,7 @@ public final class PartSorter implements AutoCloseable {
 
   /** Writes the segment of this part for some ranges. The bytes count only if this returns. */
   public void writeSegment(KeyRanges coverage, OutputStream out) {
+    await(sorting);
     try {
       runs.merge(coverage, out, () -> {});
     } catch (SqlException e) {
@@ -293,8 +306,11 @@ public final class PartSorter implements AutoCloseable {
     }
   }
 
-  /** Throws if a run was found damaged. Its rows are nowhere else, so no retry can help. */
+  /** Throws if a run is damaged or failed. Its rows are nowhere else, so no retry can help. */
   public void requireIntact() {
+    if (sorting.isDone()) {
+      await(sorting);
+    }
     if (damage != null) {
       throw damage;
     }

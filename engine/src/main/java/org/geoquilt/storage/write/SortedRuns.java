@@ -6,6 +6,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.geoquilt.error.SqlException;
@@ -23,7 +25,8 @@ import org.geoquilt.storage.format.SegmentFile;
  * scratch files, and have no row in common. A merge reads them through checked copies of a few
  * blocks each, so when there are too many for that, the smallest are first merged into one.
  *
- * <p>One thread adds runs and calls {@link #finish}; after that any number may merge them.
+ * <p>Any threads add runs, and then one calls {@link #finish}; after that any number may merge
+ * them.
  */
 public final class SortedRuns implements AutoCloseable {
   private static final int FAN_IN = 16;
@@ -46,11 +49,26 @@ public final class SortedRuns implements AutoCloseable {
   private final Volume scratch;
   private final List<Run> runs = new CopyOnWriteArrayList<>();
 
-  /** Null unless the runs have been read back. */
-  private volatile List<SegmentFile> cached;
+  private final RunHeap heap;
+
+  /**
+   * Copies on the heap, for all merges to share. A merge of a few rows from here and there would
+   * otherwise read and check a whole block for each.
+   */
+  private final Map<Run, SegmentFile> cached = new ConcurrentHashMap<>();
+
+  private long cachedBytes;
+
+  /** Once the heap has been too small for the part, it is left to the part's buffers. */
+  private boolean hasOutgrownHeap;
 
   /** Of runs that all have this coverage. */
   public SortedRuns(PartIdentity part, KeyRanges coverage, Volume scratch) {
+    this(part, coverage, scratch, RunHeap.NONE);
+  }
+
+  SortedRuns(PartIdentity part, KeyRanges coverage, Volume scratch, RunHeap heap) {
+    this.heap = heap;
     this.part = part;
     this.coverage = coverage;
     this.scratch = scratch;
@@ -58,9 +76,16 @@ public final class SortedRuns implements AutoCloseable {
 
   /** Any merging calls {@code pause} every few thousand rows. */
   public void add(Source run, Runnable pause) {
-    runs.add(store(run));
-    if (runs.size() >= MOST_RUNS) {
-      mergeSmallest(FAN_IN, pause);
+    Run stored = store(run);
+    synchronized (this) {
+      runs.add(stored);
+      hasOutgrownHeap = hasOutgrownHeap || runs.size() > FAN_IN || !tryCache();
+      if (hasOutgrownHeap) {
+        uncache();
+      }
+      if (runs.size() >= MOST_RUNS) {
+        mergeSmallest(FAN_IN, pause);
+      }
     }
   }
 
@@ -82,9 +107,12 @@ public final class SortedRuns implements AutoCloseable {
     }
   }
 
-  public void finish(Runnable pause) {
+  public synchronized void finish(Runnable pause) {
     while (runs.size() > FAN_IN) {
       mergeSmallest(Math.min(FAN_IN, runs.size() - FAN_IN + 1), pause);
+    }
+    if (hasOutgrownHeap) {
+      tryCache();
     }
   }
 
@@ -130,17 +158,22 @@ public final class SortedRuns implements AutoCloseable {
     return 2 * rows > run.rows();
   }
 
-  /** What {@link #cache} would take of the heap. */
-  long bytes() {
-    return runs.stream().mapToLong(run -> run.bytes.size()).sum();
+  /** Reads back all the runs that have no copy yet, if the heap has room for them. */
+  private boolean tryCache() {
+    List<Run> lacking = runs.stream().filter(run -> !cached.containsKey(run)).toList();
+    long bytes = lacking.stream().mapToLong(run -> run.bytes.size()).sum();
+    if (!heap.tryTake(bytes, cachedBytes)) {
+      return false;
+    }
+    cachedBytes += bytes;
+    lacking.forEach(run -> cached.put(run, new SegmentFile(run.bytes.onHeap(), name())));
+    return true;
   }
 
-  /**
-   * Reads the finished runs back, for all merges to share. A merge of a few rows from here and
-   * there would otherwise read and check a whole block for each.
-   */
-  void cache() {
-    cached = runs.stream().map(run -> new SegmentFile(run.bytes.onHeap(), name())).toList();
+  private synchronized void uncache() {
+    cached.clear();
+    heap.giveBack(cachedBytes);
+    cachedBytes = 0;
   }
 
   private String name() {
@@ -181,17 +214,16 @@ public final class SortedRuns implements AutoCloseable {
       OutputStream out,
       Runnable pause) {
     try (Arena arena = Arena.ofConfined()) {
-      List<SegmentFile> shared = cached;
-      List<SegmentFile> files =
-          shared != null
-              ? shared
-              : sources.stream()
-                  .map(run -> new SegmentFile(run.bytes.reader(arena, FRAMES_A_RUN), name()))
-                  .toList();
+      List<SegmentFile> files = sources.stream().map(run -> open(run, arena)).toList();
       SegmentMerger.write(into, ranges, files, List.of(), change, scratch, out, pause);
     } catch (IOException e) {
       throw DiskErrors.of("merge a load", scratch.path(), e);
     }
+  }
+
+  private SegmentFile open(Run run, Arena arena) {
+    SegmentFile shared = cached.get(run);
+    return shared != null ? shared : new SegmentFile(run.bytes.reader(arena, FRAMES_A_RUN), name());
   }
 
   /** Whether every run still reads as it was written. */
@@ -209,7 +241,7 @@ public final class SortedRuns implements AutoCloseable {
   /** Frees the runs. A thread that is still merging them fails, or writes a whole segment. */
   @Override
   public void close() {
-    cached = null;
+    uncache();
     runs.forEach(run -> run.file.close());
   }
 }

@@ -33,6 +33,7 @@ import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.TestSegments;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -319,7 +320,7 @@ class SegmentStoreTest {
     RandomRows points = RandomRows.of(random, 3000, 1L << 28, true);
     KeyRanges ranges = RandomRows.ranges(random);
     try (PartSorter spool =
-        new PartSorter(1, RandomRows.SCHEMA, Volume.of(directory), (_, _) -> {})) {
+        new PartSorter(1, RandomRows.SCHEMA, Volume.of(directory), new Sampler(1))) {
       for (int first = 0; first < 3000; first += 1000) {
         spool.append(points.batch().take(RowNumbers.range(first, first + 1000)));
         spool.flush();

@@ -31,6 +31,7 @@ import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.LayerMap;
 import org.geoquilt.storage.layer.TestLayers;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,7 +192,7 @@ class ScratchFileTest {
         _ ->
             Geometries.factory(0)
                 .createPoint(new Coordinate(random.nextDouble(), random.nextDouble())));
-    PartSorter spool = new PartSorter(part, POINTS, volume(), (_, _) -> {});
+    PartSorter spool = new PartSorter(part, POINTS, volume(), new Sampler(1));
     Batch rows = new Batch(ROWS, List.of(new ObjectVector(points)));
     for (int from = 0; from < ROWS; from += rowsInARun) {
       spool.append(rows.slice(from, from + rowsInARun));

@@ -23,6 +23,7 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.format.Blobs;
 import org.geoquilt.storage.format.SegmentFields;
 import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +69,7 @@ class SegmentMergerTest {
             .toList();
     SegmentSchema schema = SegmentSchema.of(COLUMNS);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try (PartSorter sorter = new PartSorter(1, schema, scratch(), (_, _) -> {})) {
+    try (PartSorter sorter = new PartSorter(1, schema, scratch(), new Sampler(1))) {
       sorter.append(Batch.ofRows(schema.types(), rows), ids);
       sorter.finish();
       sorter.writeSegment(KeyRanges.ALL, out);

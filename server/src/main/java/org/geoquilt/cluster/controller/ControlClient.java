@@ -60,6 +60,15 @@ public final class ControlClient implements LoadPreparation {
   /** Queries would notice the merging of a load with this many rows on each worker. */
   private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
 
+  /** A part costs each replica a call and a sync, which fewer rows do not repay. */
+  private static final long LEAST_ROWS_SENT_AHEAD = 750_000;
+
+  /** A worker merges so many rows in about 10 ms. */
+  private static final long MOST_ROWS_SENT_AHEAD_TO_A_WORKER = 1 << 15;
+
+  /** A load that is this many times as large as its first part must not yet move the tiles. */
+  private static final long PARTS_OF_A_LATE_LOAD = 8;
+
   private static final Duration HEAT_LIMIT = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int BLOCKED_ATTEMPTS = 3;
@@ -96,6 +105,16 @@ public final class ControlClient implements LoadPreparation {
   @Override
   public boolean isWorthAnnouncing(long rows) {
     return rows >= Math.max(LEAST_SMALL_LOAD_ROWS, LEAST_FRACTION * catalog.layout().rowWeight());
+  }
+
+  @Override
+  public boolean isWorthSendingAhead(long rows) {
+    Layout layout = catalog.layout();
+    long regions = layout.workers().size() / Placement.REPLICAS;
+    return rows >= LEAST_ROWS_SENT_AHEAD
+        && rows <= regions * MOST_ROWS_SENT_AHEAD_TO_A_WORKER
+        && rows * PARTS_OF_A_LATE_LOAD < LEAST_FRACTION * layout.rowWeight()
+        && LayoutReservation.active(catalog).isEmpty();
   }
 
   /**

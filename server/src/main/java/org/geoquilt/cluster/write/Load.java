@@ -213,21 +213,16 @@ public final class Load implements AutoCloseable {
 
   private void appendUnnumbered(long table, Batch rows, LongConsumer onNumbered) {
     Table defined = writes.edit(table).defined();
-    LoadStatistics statistics = writes.statistics();
     PartSorters.Target target = new PartSorters.Target(table, false);
-    Runnable sort = () -> sorters.addUnnumbered(target, schemaOf(table), rows, onNumbered);
+    sorters.addUnnumbered(target, schemaOf(table), rows, onNumbered);
     if (sorters.unsorted().isPresent()) {
-      sort.run();
-      if (sorters.unsorted().isPresent()) {
-        statistics.addLazily(defined, rows);
-      } else {
-        statistics.add(defined, rows);
-      }
+      writes.statistics().addLazily(defined, rows);
     } else {
-      statistics.addDuring(sort, defined, rows);
+      writes.statistics().addInBackground(defined, rows);
     }
     keys.noteRows(table, rows);
     recorded.ifPresent(items -> items.noteAdded(defined, rows));
+    committer.sendAhead(target);
   }
 
   /** The same, with ids that were reserved. */
@@ -238,7 +233,7 @@ public final class Load implements AutoCloseable {
         rows,
         (sorter, batch) -> sorter.append(batch, rowIds));
     keys.noteRows(table, rows);
-    writes.statistics().add(writes.edit(table).defined(), rows);
+    writes.statistics().addInBackground(writes.edit(table).defined(), rows);
   }
 
   /** The first of so many ids, which come after those of all rows so far. */

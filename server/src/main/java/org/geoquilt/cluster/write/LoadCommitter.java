@@ -52,6 +52,8 @@ final class LoadCommitter {
    */
   private static final int SEARCHES_WITHOUT_TURN = 2;
 
+  private static final long LEAST_ROWS_LOGGED = 500_000;
+
   private final Catalog catalog;
   private final Lease lease;
   private final WriteSet writes;
@@ -131,6 +133,7 @@ final class LoadCommitter {
 
   /** See {@link Load#commit(LoadRequest, LoadQueries)}. */
   LoadRecord commit(LoadRequest asked, LoadQueries queries) {
+    long called = clock.getAsLong();
     catalog.checkNotCommitted(asked);
     sorters.sealAll();
     LoadRequest request = asked.withRows(writes.addedRows());
@@ -143,7 +146,17 @@ final class LoadCommitter {
     }
 
     seal();
+    long sealed = clock.getAsLong();
     LoadRecord committed = commitInTurn(request, queries);
+    if (writes.addedRows() >= LEAST_ROWS_LOGGED) {
+      LOG.info(
+          "load {} of {} rows was open for {} ms, sealed in {}, replicated and committed in {}",
+          lease.id(),
+          writes.addedRows(),
+          Duration.ofNanos(called - began).toMillis(),
+          Duration.ofNanos(sealed - called).toMillis(),
+          since(sealed).toMillis());
+    }
     if (restores) {
       deleteLabelsTakenBack();
     }
@@ -281,6 +294,13 @@ final class LoadCommitter {
     try (SnapshotPin pin = parts.replicateAndPin()) {
       RowConflicts.requireNone(writes, pin.snapshot(), queries);
     }
+  }
+
+  /** Begins to send the rows so far while more arrive, if that pays. It waits for no worker. */
+  void sendAhead(PartSorters.Target target) {
+    sorters
+        .sealAhead(target, preparation::isWorthSendingAhead)
+        .ifPresent(parts.writer()::sendAhead);
   }
 
   /** Turns all rows so far into parts, and lets the controller make room for them. */

@@ -19,6 +19,14 @@ public interface LoadPreparation {
     return false;
   }
 
+  /**
+   * Whether a load should send a part of so many rows while more rows arrive. That pays where the
+   * gateway's link is the limit, each worker's share is cheap to merge, and the tiles will stay.
+   */
+  default boolean isWorthSendingAhead(long rows) {
+    return false;
+  }
+
   /** Called before a commit, so that a stream of small loads cannot starve a move. */
   void yieldToCutover();
 

@@ -19,12 +19,18 @@ import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.runtime.SpareCores;
+import org.geoquilt.runtime.Backlog;
 
 /** The sketches of the rows that a load adds, which its commit merges into those of the tables. */
 final class LoadStatistics {
   /** Of one commit, which must fit into one transaction of the catalog. */
   private static final int MOST_BYTES = 4 << 20;
+
+  /** A batch of fewer rows may have such long values that several must not wait in memory. */
+  private static final int LEAST_ROWS_IN_BACKGROUND = 256;
+
+  /** Its steps change {@link #ofGateway}, so it catches up before any other use of that. */
+  private final Backlog backlog = new Backlog();
 
   /** By table, and then by the types of its columns, which a load may add to between its rows. */
   private final Map<Long, Map<List<Type>, StatisticsCollector>> ofGateway = new HashMap<>();
@@ -48,13 +54,13 @@ final class LoadStatistics {
     }
   }
 
-  /** Does other work on the same rows, and sketches them meanwhile if a core is spare. */
-  void addDuring(Runnable work, Table table, Batch rows) {
+  /** Adds rows, which a spare core may sketch later. */
+  void addInBackground(Table table, Batch rows) {
     // A lazy vector serves one thread at a time. The sketches never read points.
-    if (rows.columns().stream().allMatch(each -> each instanceof ComputedPoints || isRead(each))) {
-      SpareCores.both(work, () -> add(table, rows));
+    if (rows.columns().stream().allMatch(each -> each instanceof ComputedPoints || isRead(each))
+        && rows.size() >= LEAST_ROWS_IN_BACKGROUND) {
+      backlog.add(() -> sketch(table, rows));
     } else {
-      work.run();
       add(table, rows);
     }
   }
@@ -66,6 +72,11 @@ final class LoadStatistics {
   }
 
   void add(Table table, Batch rows) {
+    backlog.catchUp();
+    sketch(table, rows);
+  }
+
+  private void sketch(Table table, Batch rows) {
     ofGateway
         .computeIfAbsent(table.id(), _ -> new LinkedHashMap<>())
         .computeIfAbsent(
@@ -80,6 +91,7 @@ final class LoadStatistics {
 
   /** The rows that were added to it so far are gone. */
   void forget(long table) {
+    backlog.catchUp();
     deferred.removeIf(each -> each.table().id() == table);
     ofGateway.remove(table);
     ofWorkers.remove(table);
@@ -89,6 +101,7 @@ final class LoadStatistics {
    * The version that the edits have made. If they touch very many tables, the smallest get none.
    */
   Snapshot applyTo(Snapshot next, Collection<TableEdit> edits) {
+    backlog.catchUp();
     deferred.forEach(each -> add(each.table(), each.rows()));
     deferred.clear();
     List<Table> largestFirst =

@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.write;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.geometry.Presence;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lease;
 import org.geoquilt.storage.PartIdentity;
@@ -20,7 +23,6 @@ import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.sampling.Sampler;
-import org.locationtech.jts.geom.Geometry;
 
 /**
  * External sorting: a load's sorters, one for each part, which share one budget of heap, and the
@@ -37,6 +39,9 @@ final class PartSorters implements AutoCloseable {
       return sorter.equals(now) && rows == now.rows();
     }
   }
+
+  /** The rest of a larger load is one part, since each is a segment on every worker. */
+  private static final int MOST_PARTS_SEALED_AHEAD = 4;
 
   private final Catalog catalog;
   private final Lease lease;
@@ -67,8 +72,11 @@ final class PartSorters implements AutoCloseable {
 
   private Sampler sampler;
 
-  private long cachedBytes;
+  /** Each waits for one of the sorts that other threads may still be doing. */
+  private final Queue<Runnable> sorts = new ArrayDeque<>();
+
   private long sortedBytes;
+  private int partsSealedAhead;
   private boolean hasEntered;
 
   /** {@code onSealed} is given each finished part, with its table's id. */
@@ -132,7 +140,8 @@ final class PartSorters implements AutoCloseable {
                     PartIdentity.draw(catalog.cluster(), lease.newPartId()),
                     target.tombstones() ? SegmentSchema.TOMBSTONES : schema,
                     room.directory(),
-                    this::weigh));
+                    room,
+                    this::sampler));
     append.accept(sorter, rows);
     long buffered = open.values().stream().mapToLong(PartSorter::heapBytes).sum();
     if (buffered > SortSpace.LEAST_BYTES && !hasEntered) {
@@ -142,14 +151,22 @@ final class PartSorters implements AutoCloseable {
     if (buffered > room.heapBytes(sortedBytes)) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
-      sortedBytes += largest.heapBytes();
-      if (open.size() == 1 && room.hasRoomForTwo()) {
-        largest.flushInBackground();
-      } else {
-        largest.flush();
-      }
+      flush(largest);
     }
     torn = wasTorn;
+  }
+
+  private void flush(PartSorter sorter) {
+    sortedBytes += sorter.heapBytes();
+    int atOnce = open.size() == 1 ? room.sortsAtOnce(sorter.heapBytes()) : 0;
+    while (sorts.size() >= Math.max(1, atOnce)) {
+      sorts.remove().run();
+    }
+    if (atOnce > 0) {
+      sorts.add(sorter.flushInBackground());
+    } else {
+      sorter.flush();
+    }
   }
 
   /** Returns all the load's rows, unless any has gone to a sorter. */
@@ -192,11 +209,11 @@ final class PartSorters implements AutoCloseable {
     return lease.newIds(count);
   }
 
-  private void weigh(Geometry geometry, Presence presence) {
+  private Sampler sampler() {
     if (sampler == null) {
       sampler = new Sampler(catalog.members().workers().size());
     }
-    sampler.add(geometry, presence);
+    return sampler;
   }
 
   /** Of the rows that were added since the last call. */
@@ -224,12 +241,34 @@ final class PartSorters implements AutoCloseable {
     return sorting ? open.keySet().stream().map(Target::table).toList() : unsorted.tables();
   }
 
+  /**
+   * Ends the target's part, if the function wants one of so many rows and there is room to sort it
+   * in the background. The rows that follow begin another part.
+   */
+  Optional<StagedPart> sealAhead(Target target, LongPredicate isWanted) {
+    PartSorter sorter = open.get(target);
+    // It asks only when a run has just ended, so the part needs no further one.
+    if (sorter == null
+        || sorter.heapBytes() > 0
+        || sorts.isEmpty()
+        || partsSealedAhead == MOST_PARTS_SEALED_AHEAD
+        || !isWanted.test(sorter.rows())) {
+      return Optional.empty();
+    }
+    partsSealedAhead++;
+    seal(target, PartSorter::finishInBackground);
+    return Optional.of(staged(parts.get(sorter.part())));
+  }
+
   private void seal(Target target) {
+    seal(target, PartSorter::finish);
+  }
+
+  private void seal(Target target, Function<PartSorter, PartFacts> finish) {
     PartSorter sorter = open.get(target);
     boolean wasTorn = torn;
     torn = true;
-    PartFacts facts = sorter.finish();
-    sorter.cacheIf(this::tryCache);
+    PartFacts facts = finish.apply(sorter);
     sealed.put(sorter.part(), open.remove(target));
     logs.remove(target);
     Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
@@ -265,6 +304,7 @@ final class PartSorters implements AutoCloseable {
         }
       }
       torn = false;
+      sorts.clear();
       toReplay.clear();
       marks.forEach((target, mark) -> restore(target, mark));
     };
@@ -285,12 +325,6 @@ final class PartSorters implements AutoCloseable {
   private void discard(Target target) {
     logs.remove(target);
     Optional.ofNullable(open.remove(target)).ifPresent(PartSorter::close);
-  }
-
-  private boolean tryCache(long bytes) {
-    boolean granted = room.tryCache(bytes);
-    cachedBytes += granted ? bytes : 0;
-    return granted;
   }
 
   /** Throws away a table's rows that are not yet in a part. */
@@ -314,7 +348,6 @@ final class PartSorters implements AutoCloseable {
       room.leave();
     }
     Optional.ofNullable(logged).ifPresent(RedoLog.Store::close);
-    room.uncache(cachedBytes);
     open.values().forEach(PartSorter::close);
     sealed.values().forEach(PartSorter::close);
   }

@@ -69,6 +69,21 @@ final class QuorumWriter {
     await(staged, Proof.EVERY_TILE, true, target, kept, checkpoint);
   }
 
+  /**
+   * Begins to send a part, and waits for nothing. Like the receipts of any earlier call, these
+   * count in {@link #replicate} only if their workers answer again, and it sends what is lacking.
+   */
+  void sendAhead(StagedPart staged) {
+    tally.look(catalog.layout());
+    transport.await(Duration.ZERO).forEach(this::absorb);
+    for (String worker : inRandomOrder(List.of(staged))) {
+      if (tally.stateOf(worker).isKeepingUp()) {
+        ship(worker, staged);
+      }
+    }
+    transport.await(Duration.ZERO).forEach(this::absorb);
+  }
+
   /** Asks the workers again if {@link #replicate} began so long ago that some may have gone. */
   void confirm(List<StagedPart> staged, Function<Snapshot, List<ChangeLog>> kept) {
     confirm(staged, kept, () -> {});
@@ -207,38 +222,45 @@ final class QuorumWriter {
 
   private void dispatch(
       List<StagedPart> staged, List<ChangeLog> committed, Set<String> probed, boolean probeAgain) {
-    // Loads that began with the same workers would all wait for those few.
+    for (String worker : inRandomOrder(staged)) {
+      KeyRanges keys = tally.layout().rangesByWorker().get(worker);
+      ReplicaState replica = tally.stateOf(worker);
+      boolean isAsked =
+          probed.contains(worker)
+              || replica.failure() != null
+              || replica.hasUnconfirmedReceipts()
+              || staged.stream().anyMatch(each -> !replica.share(each.part(), keys).isEmpty());
+      // A replica that is behind is asked until a repair has brought it up to date.
+      boolean again = probeAgain || !WriteQuorum.covers(replica.current(), keys);
+      if (isAsked && replica.beginProbe(transport.nanoTime(), again)) {
+        transport.start(new ReplicaRequest.Probe(worker, committed));
+      }
+      staged.forEach(each -> ship(worker, each));
+    }
+  }
+
+  /** Loads that began with the same workers would all wait for those few. */
+  private List<String> inRandomOrder(List<StagedPart> staged) {
     List<String> workers = new ArrayList<>(tally.layout().workers());
     long seed = staged.isEmpty() ? 0 : staged.getFirst().part().id();
     Collections.shuffle(workers, new SplittableRandom(seed));
-    workers.forEach(
-        worker -> {
-          KeyRanges keys = tally.layout().rangesByWorker().get(worker);
-          ReplicaState replica = tally.stateOf(worker);
-          boolean isAsked =
-              probed.contains(worker)
-                  || replica.failure() != null
-                  || replica.hasUnconfirmedReceipts()
-                  || staged.stream().anyMatch(each -> !replica.share(each.part(), keys).isEmpty());
-          // A replica that is behind is asked until a repair has brought it up to date.
-          boolean again = probeAgain || !WriteQuorum.covers(replica.current(), keys);
-          if (isAsked && replica.beginProbe(transport.nanoTime(), again)) {
-            transport.start(new ReplicaRequest.Probe(worker, committed));
-          }
-          for (StagedPart each : staged) {
-            if (replica.isShipping(each.part().id())) {
-              continue;
-            }
-            KeyRanges share = replica.share(each.part(), keys);
-            KeyRanges synced = tally.synced(worker, each);
-            KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
-            if (!lacking.isEmpty()
-                && replica.lostSpool(each).isEmpty()
-                && replica.beginShipment(each.part().id(), lacking)) {
-              transport.start(shipment(worker, each, lacking));
-            }
-          }
-        });
+    return workers;
+  }
+
+  /** Begins to send the worker what it lacks of a part, if it can take that now. */
+  private void ship(String worker, StagedPart staged) {
+    ReplicaState replica = tally.stateOf(worker);
+    if (replica.isShipping(staged.part().id())) {
+      return;
+    }
+    KeyRanges share = replica.share(staged.part(), tally.layout().rangesByWorker().get(worker));
+    KeyRanges synced = tally.synced(worker, staged);
+    KeyRanges lacking = synced.equals(share) ? KeyRanges.NONE : share.minus(synced);
+    if (!lacking.isEmpty()
+        && replica.lostSpool(staged).isEmpty()
+        && replica.beginShipment(staged.part().id(), lacking)) {
+      transport.start(shipment(worker, staged, lacking));
+    }
   }
 
   private ReplicaRequest shipment(String worker, StagedPart staged, KeyRanges keys) {
@@ -278,8 +300,7 @@ final class QuorumWriter {
       List<ReplicaRequest.Report> reports = transport.await(Duration.ofNanos(left));
       for (ReplicaRequest.Report report : reports) {
         String worker = report.request().worker();
-        Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
-        tally.stateOf(worker).absorb(report, member, transport.nanoTime());
+        absorb(report);
         boolean done = report instanceof ReplicaRequest.Done;
         shipped |= done && report.request() instanceof ReplicaRequest.Shipment;
         heardOfTile |= awaited.isPresent() && awaited.get().replicas().contains(worker);
@@ -292,6 +313,12 @@ final class QuorumWriter {
                   : heardOfTile && !tally.isAnyQuorumShipping());
     }
     return transport.hasProgressed() || shipped;
+  }
+
+  private void absorb(ReplicaRequest.Report report) {
+    String worker = report.request().worker();
+    Member member = catalog.members().named(worker).orElseThrow(() -> forgotten(worker));
+    tally.stateOf(worker).absorb(report, member, transport.nanoTime());
   }
 
   /** No member is ever removed, so the catalog has gone back. */

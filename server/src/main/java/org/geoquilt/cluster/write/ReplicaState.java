@@ -107,6 +107,11 @@ final class ReplicaState {
     return !shipping.isEmpty();
   }
 
+  /** Whether it would not be given up if another shipment failed with those under way. */
+  boolean isKeepingUp() {
+    return shipping.size() + 1 < MAX_FAILED_SHIPMENTS;
+  }
+
   /** The parts of which something may be on its disk. */
   Set<Long> offered() {
     return Set.copyOf(offered.keySet());

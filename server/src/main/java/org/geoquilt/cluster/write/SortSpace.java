@@ -2,12 +2,13 @@ package org.geoquilt.cluster.write;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.write.RunHeap;
 
 /**
  * What one gateway's loads share: the disk and the heap for sorting, and their probes for keys.
  * Thread-safe.
  */
-final class SortSpace {
+final class SortSpace implements RunHeap {
   /** Sorting a buffer takes about half as much again, and queries need the rest. */
   private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
@@ -18,6 +19,9 @@ final class SortSpace {
 
   private static final long LARGEST_RUN_BYTES = 1 << 28;
   private static final int RUNS_BEFORE_GROWTH = 6;
+
+  /** Sorting a row takes two to three times as long as adding it to a buffer. */
+  private static final int MOST_SORTS_AT_ONCE = 3;
 
   /** In a larger part, each worker's rows fill whole blocks. */
   private static final long MOST_CACHED_BYTES = 1 << 30;
@@ -61,23 +65,25 @@ final class SortSpace {
     return Math.max(grown, Math.clamp(share, LEAST_BYTES, MOST_BYTES));
   }
 
-  /** Whether it may fill a second buffer while the first is sorted. */
-  boolean hasRoomForTwo() {
-    return share() >= 2 * MOST_BYTES;
+  /** Returns how many buffers of this size a load may have sorted while it fills the next. */
+  int sortsAtOnce(long bufferBytes) {
+    return Math.clamp(share() / Math.max(MOST_BYTES, bufferBytes) - 1, 0, MOST_SORTS_AT_ONCE);
   }
 
   private synchronized long share() {
     return (SHARED_BYTES - cachedBytes) / Math.max(1, loads.get());
   }
 
-  /** Grants room for sorted rows, if they fit in one load's share. */
-  synchronized boolean tryCache(long bytes) {
-    boolean fits = bytes <= Math.min(share(), MOST_CACHED_BYTES);
+  /** Grants room for sorted rows, if all of the part's fit in what is left of a load's share. */
+  @Override
+  public synchronized boolean tryTake(long bytes, long held) {
+    boolean fits = held + bytes <= Math.min(share(), MOST_CACHED_BYTES);
     cachedBytes += fits ? bytes : 0;
     return fits;
   }
 
-  synchronized void uncache(long bytes) {
+  @Override
+  public synchronized void giveBack(long bytes) {
     cachedBytes -= bytes;
   }
 }

@@ -131,7 +131,7 @@ final class UniqueKeyCheck implements AutoCloseable {
   }
 
   private boolean tryReserve(long bytes) {
-    boolean granted = room.tryCache(bytes);
+    boolean granted = room.tryTake(bytes, 0);
     filterBytes += granted ? bytes : 0;
     return granted;
   }
@@ -367,6 +367,6 @@ final class UniqueKeyCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    room.uncache(filterBytes);
+    room.giveBack(filterBytes);
   }
 }

@@ -32,6 +32,7 @@ import org.geoquilt.storage.write.PartFacts;
 import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.storage.write.SegmentMerger;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 
@@ -64,7 +65,7 @@ final class MadeUpSegments {
   private Part add(int rows, IntFunction<Geometry> geometry) {
     try (PartSorter spool =
         new PartSorter(
-            ++lastPart, new SegmentSchema(TYPES, GEOMETRY), Volume.of(scratch), (_, _) -> {})) {
+            ++lastPart, new SegmentSchema(TYPES, GEOMETRY), Volume.of(scratch), new Sampler(1))) {
       for (int from = 0; from < rows; from += Batch.TARGET_ROWS) {
         List<Object[]> batch = new ArrayList<>();
         for (int row = from; row < Math.min(rows, from + Batch.TARGET_ROWS); row++) {

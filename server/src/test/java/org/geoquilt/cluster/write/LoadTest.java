@@ -16,8 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.RelationIdentity;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -31,6 +33,9 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.ComputedPoints;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -56,6 +61,7 @@ import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.sampling.Sample;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -68,6 +74,9 @@ class LoadTest {
       List.of(new Column("id", Type.BIGINT), new Column("geom", Type.GEOMETRY));
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.GEOMETRY);
   private static final List<String> NAMES = List.of("w0", "w1", "w2", "w3");
+
+  /** These fill a sort buffer twice, and a third in part. */
+  private static final int ROWS_OF_TWO_PARTS = 1_800_000;
 
   private record Worker(SegmentStore store, RpcServer server, SegmentService service) {
     void stop() {
@@ -403,6 +412,89 @@ class LoadTest {
         });
     assertThat(catalog.latest().tables()).hasSize(1);
     assertThat(idsIn(catalog.latest())).isEqualTo(range(5, 9));
+  }
+
+  @Test
+  void testPartsThatWereSentAheadCountOnlyWhereTheyStillAre() throws InterruptedException {
+    try (Load load = beginSendingAhead()) {
+      appendInBulk(load, 0, ROWS_OF_TWO_PARTS);
+      for (Worker worker : workers.values()) {
+        while (worker.store.inventory(0).coverage().size() < 2) {
+          Thread.sleep(5);
+        }
+      }
+      assertThat(idsIn(catalog.latest())).isEmpty();
+      workers.remove("w0").stop();
+      directory = directory.resolve("new disks");
+      start("w0");
+      workers.remove("w1").stop();
+      load.commit(null);
+    }
+    workers.remove("w2").stop();
+    assertThat(parts()).hasSize(3);
+    assertIdsAreInOrderOfLoading(ROWS_OF_TWO_PARTS);
+  }
+
+  @Test
+  void testARollbackTakesBackPartsThatWereSentAhead() {
+    try (Load load = beginSendingAhead()) {
+      load.savepoint();
+      appendInBulk(load, 0, 5000);
+      Runnable rollback = load.savepoint();
+      appendInBulk(load, 5000, ROWS_OF_TWO_PARTS);
+      rollback.run();
+      appendInBulk(load, 5000, 6000);
+      load.commit(null);
+    }
+    assertIdsAreInOrderOfLoading(6000);
+  }
+
+  private void appendInBulk(Load load, int from, int to) {
+    for (int first = from; first < to; first += Batch.TARGET_ROWS) {
+      long[] ids = LongStream.range(first, Math.min(to, first + Batch.TARGET_ROWS)).toArray();
+      double[] x = LongStream.of(ids).mapToDouble(id -> id % 1009 / 10.0 - 50).toArray();
+      double[] y = LongStream.of(ids).mapToDouble(id -> id % 997 / 10.0 - 50).toArray();
+      ComputedPoints points = new ComputedPoints(new PointColumn(x, y, 0));
+      load.append(table, new Batch(ids.length, List.of(new LongVector(ids), points)));
+    }
+  }
+
+  private void assertIdsAreInOrderOfLoading(int rows) {
+    long[] rowIds = new long[rows];
+    ChangeLog log = catalog.latest().table(table).orElseThrow().log();
+    for (Worker worker : workers.values()) {
+      try (var refs = worker.store.newRefs()) {
+        forEachRow(
+            refs.view(log).rows(),
+            (segment, row) ->
+                rowIds[Math.toIntExact((Long) segment.read(0, new int[] {row}).get(0))] =
+                    segment.rowId(row));
+      }
+    }
+    assertThat(catalog.latest().table(table).orElseThrow().rows()).isEqualTo(rows);
+    assertThat(IntStream.range(0, rows).filter(id -> rowIds[id] <= (id == 0 ? 0 : rowIds[id - 1])))
+        .isEmpty();
+  }
+
+  private Load beginSendingAhead() {
+    LoadPreparation eager =
+        new LoadPreparation() {
+          @Override
+          public void prepare(long load, double weight, Supplier<Sample> rows) {}
+
+          @Override
+          public boolean isWorthSendingAhead(long rows) {
+            return true;
+          }
+
+          @Override
+          public void yieldToCutover() {}
+
+          @Override
+          public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {}
+        };
+    return new LoadFactory(catalog, client, eager, Volume.of(directory))
+        .begin(catalog.latest(), null);
   }
 
   private Load begin() {

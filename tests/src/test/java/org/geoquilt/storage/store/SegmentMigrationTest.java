@@ -26,6 +26,8 @@ import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.store.SegmentMigration.Expectation;
 import org.geoquilt.storage.write.PartSorter;
+import org.geoquilt.storage.write.RunHeap;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -99,7 +101,12 @@ class SegmentMigrationTest {
     List<Type> types = List.of(Type.INTEGER, Type.TEXT);
     PartIdentity part = new PartIdentity(CLUSTER, 39, LegacyFormat.nonce(39));
     try (PartSorter spool =
-            new PartSorter(part, new SegmentSchema(types, -1), Volume.of(directory), (_, _) -> {});
+            new PartSorter(
+                part,
+                new SegmentSchema(types, -1),
+                Volume.of(directory),
+                RunHeap.NONE,
+                () -> new Sampler(1));
         OutputStream out = Files.newOutputStream(foreign)) {
       spool.append(
           Batch.ofRows(

@@ -61,7 +61,7 @@ final class ColumnParser {
       objects[row] = modifiers.coerce(TextFormat.parse(type, bytes, from, to));
       StoredValueCheck.check(column, objects[row]);
       if (row == 0 && type == Type.GEOMETRY) {
-        points = HexPointRun.startingWith(objects[row], bytes, from, to);
+        points = HexPointRun.startingWith(objects[row], bytes, from, to, rows);
       }
     }
   }

@@ -15,19 +15,21 @@ final class HexPointRun {
 
   private final byte[] header;
   private final int srid;
-  private final DoubleArrayList x = new DoubleArrayList();
-  private final DoubleArrayList y = new DoubleArrayList();
+  private final DoubleArrayList x;
+  private final DoubleArrayList y;
 
-  private HexPointRun(byte[] header, int srid) {
+  private HexPointRun(byte[] header, int srid, int rows) {
+    x = new DoubleArrayList(rows);
+    y = new DoubleArrayList(rows);
     this.header = header;
     this.srid = srid;
   }
 
   /** Returns a run that starts with a field and its checked value, or null if none can. */
-  static HexPointRun startingWith(Object value, byte[] text, int from, int to) {
+  static HexPointRun startingWith(Object value, byte[] text, int from, int to, int rows) {
     return value instanceof Point point
         ? HexPoints.headerOf(text, from, to)
-            .map(header -> new HexPointRun(header, point.getSRID()))
+            .map(header -> new HexPointRun(header, point.getSRID(), rows))
             .filter(run -> run.tryAdd(text, from, to))
             .orElse(null)
         : null;

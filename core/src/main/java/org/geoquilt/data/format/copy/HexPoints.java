@@ -54,13 +54,16 @@ public final class HexPoints {
   }
 
   private static double ordinate(byte[] text, int from) {
-    long bits = 0;
-    int signs = 0;
-    for (int at = from; at < from + ORDINATE_DIGITS; at += 2) {
-      int octet = Hex.octetAt(text, at);
-      signs |= octet;
-      bits = bits << Byte.SIZE | octet;
-    }
-    return signs < 0 ? Double.NaN : Double.longBitsToDouble(Long.reverseBytes(bits));
+    long low = fourOctets(text, from);
+    long high = fourOctets(text, from + ORDINATE_DIGITS / 2);
+    return (low | high) < 0 ? Double.NaN : Double.longBitsToDouble(high << Integer.SIZE | low);
+  }
+
+  /** Returns them as an unsigned little-endian number, or a negative one for a bad digit. */
+  private static long fourOctets(byte[] text, int at) {
+    return Hex.octetAt(text, at)
+        | (long) Hex.octetAt(text, at + 2) << 8
+        | (long) Hex.octetAt(text, at + 4) << 16
+        | (long) Hex.octetAt(text, at + 6) << 24;
   }
 }

@@ -10,42 +10,54 @@ final class LineBatch {
   /** A batch ends early once its text is this long, so that large shapes cannot fill the heap. */
   static final int FULL_BYTES = 1 << 19;
 
-  private final IntArrayList ends = new IntArrayList();
-  private final LongArrayList numbers = new LongArrayList();
+  private final IntArrayList starts;
+  private final IntArrayList ends;
+  private final LongArrayList numbers;
   private final int first;
   private byte[] bytes;
   private int end;
 
-  LineBatch(int expectedBytes) {
-    this(new byte[Math.min(expectedBytes, 2 * FULL_BYTES)], 0);
+  /** Makes room for so many bytes and lines. More may be added. */
+  LineBatch(int expectedBytes, int expectedLines) {
+    this(new byte[Math.min(expectedBytes, 2 * FULL_BYTES)], 0, expectedLines);
   }
 
-  private LineBatch(byte[] bytes, int first) {
+  private LineBatch(byte[] bytes, int first, int expectedLines) {
     this.bytes = bytes;
     this.first = first;
     end = first;
+    starts = new IntArrayList(expectedLines);
+    ends = new IntArrayList(expectedLines);
+    numbers = new LongArrayList(expectedLines);
   }
 
   /** Returns the reader's current line without a copy. It is valid until the reader advances. */
   static LineBatch viewOf(LineReader line) {
-    LineBatch view = new LineBatch(line.bytes(), line.start());
-    view.endLine(line);
+    LineBatch view = new LineBatch(line.bytes(), line.start(), 1);
+    view.announce(line.length(), 0, line.number());
     return view;
   }
 
   /** Copies the reader's current line. */
   void add(LineReader line) {
-    if (line.length() > bytes.length - end) {
-      bytes = Arrays.copyOf(bytes, Math.max(end + line.length(), 2 * bytes.length));
-    }
-    System.arraycopy(line.bytes(), line.start(), bytes, end, line.length());
-    endLine(line);
+    announce(line.length(), 0, line.number());
+    fill(line.bytes(), line.start(), line.start() + line.length());
   }
 
-  private void endLine(LineReader line) {
-    end += line.length();
-    ends.add(end);
-    numbers.add(line.number());
+  /** Adds a line whose bytes {@link #fill} will bring, with so many of a line end after them. */
+  void announce(int length, int separator, long number) {
+    starts.add(end);
+    ends.add(end + length);
+    numbers.add(number);
+    end += length + separator;
+  }
+
+  /** Copies the bytes of all the lines that were announced since the last call. */
+  void fill(byte[] source, int from, int to) {
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+    }
+    System.arraycopy(source, from, bytes, end - (to - from), to - from);
   }
 
   boolean isFull() {
@@ -67,7 +79,7 @@ final class LineBatch {
   }
 
   int start(int line) {
-    return line == 0 ? first : ends.getInt(line - 1);
+    return starts.getInt(line);
   }
 
   int end(int line) {

@@ -8,6 +8,7 @@ final class LineCutter implements CopyPipeline.Cutter {
   private final CopyReader reader;
   private final LineReader lines;
   private int expectedBytes;
+  private int expectedLines;
 
   LineCutter(CopyReader reader, LineReader lines) {
     this.reader = reader;
@@ -16,7 +17,7 @@ final class LineCutter implements CopyPipeline.Cutter {
 
   @Override
   public boolean cut(CopyPipeline pipeline) {
-    LineBatch batch = new LineBatch(expectedBytes);
+    LineBatch batch = new LineBatch(expectedBytes, expectedLines);
     try {
       while (reader.advance(lines)) {
         if (lines.length() >= CopyPipeline.MAX_PENDING_BYTES) {
@@ -25,8 +26,10 @@ final class LineCutter implements CopyPipeline.Cutter {
           return true;
         }
         batch.add(lines);
+        lines.movePlainLinesTo(batch);
         if (batch.isFull()) {
           expectedBytes = batch.length() + batch.length() / 16;
+          expectedLines = batch.size();
           parse(batch, pipeline, false);
           return true;
         }

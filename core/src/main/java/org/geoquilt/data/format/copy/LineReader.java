@@ -86,6 +86,33 @@ final class LineReader {
     return true;
   }
 
+  /**
+   * Moves the lines after the current one into the batch, with one copy. It stops before a line
+   * that needs more than a search for its end, or whose end has yet to be read.
+   */
+  void movePlainLinesTo(LineBatch batch) {
+    int separator = lineEnd == LineEnd.CRLF ? 2 : 1;
+    byte first = (byte) (lineEnd == LineEnd.LF ? '\n' : '\r');
+    byte last = (byte) (lineEnd == LineEnd.CR ? '\r' : '\n');
+    int from = start + consumed;
+    int limit = (int) Math.min(filled, (long) from + LineBatch.FULL_BYTES);
+    int at = from;
+    while (!batch.isFull()) {
+      int end = ByteSearch.indexOfAny(bytes, at, limit, shield, (byte) '\r', (byte) '\n');
+      // A backslash may begin the marker for the end of the data.
+      if (limit - end < separator
+          || bytes[end] != first
+          || bytes[end + separator - 1] != last
+          || bytes[at] == '\\') {
+        break;
+      }
+      batch.announce(end - at, separator, ++number);
+      at = end + separator;
+    }
+    batch.fill(bytes, from, at);
+    consumed += at - from;
+  }
+
   private int findLineEnd() throws IOException {
     int offset = 0;
     while (true) {
