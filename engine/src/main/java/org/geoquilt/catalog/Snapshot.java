@@ -16,6 +16,7 @@ import org.geoquilt.tiling.Layout;
  *     an earlier version. It is the epoch if the release that wrote it recorded no times
  * @param history what is kept of earlier versions
  * @param rightsSince the first version of which history knows who could read what
+ * @param timeline how many forced recoveries came before. Each may give versions' numbers out again
  */
 public record Snapshot(
     long version,
@@ -23,7 +24,8 @@ public record Snapshot(
     Namespace namespace,
     Layout layout,
     History history,
-    long rightsSince) {
+    long rightsSince,
+    int timeline) {
   /** A snapshot of nothing but these tables, which is all that a task needs. */
   public Snapshot(long version, List<Table> tables, Layout layout) {
     this(
@@ -32,7 +34,8 @@ public record Snapshot(
         Namespace.EMPTY.replace(List.of(), tables),
         layout,
         History.NONE,
-        version);
+        version,
+        0);
   }
 
   /** The tables and views of all schemas. */
@@ -97,18 +100,18 @@ public record Snapshot(
   }
 
   public Snapshot withNamespace(Namespace other) {
-    return new Snapshot(version, committedAt, other, layout, history, rightsSince);
+    return new Snapshot(version, committedAt, other, layout, history, rightsSince, timeline);
   }
 
   public Snapshot withLayout(Layout other) {
-    return new Snapshot(version, committedAt, namespace, other, history, rightsSince);
+    return new Snapshot(version, committedAt, namespace, other, history, rightsSince, timeline);
   }
 
   public Snapshot withVersion(long other) {
-    return new Snapshot(other, committedAt, namespace, layout, history, rightsSince);
+    return new Snapshot(other, committedAt, namespace, layout, history, rightsSince, timeline);
   }
 
   public Snapshot withHistory(History other) {
-    return new Snapshot(version, committedAt, namespace, layout, other, rightsSince);
+    return new Snapshot(version, committedAt, namespace, layout, other, rightsSince, timeline);
   }
 }

@@ -359,9 +359,9 @@ public final class Catalog implements AutoCloseable {
     return committer.commit(load, request, order, decide);
   }
 
-  /** Reads what loads with these labels are checked against. */
-  public CommitState commitState(List<String> labels) {
-    return new CommitState(entries, versions, loads, labels);
+  /** Reads what loads with these labels and tickets are checked against. */
+  public CommitState commitState(List<String> labels, List<CommitFence.Ticket> tickets) {
+    return new CommitState(entries, versions, loads, labels, tickets);
   }
 
   /** Whether this node has seen no later version. It asks nothing. */

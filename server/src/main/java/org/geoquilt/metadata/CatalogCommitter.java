@@ -79,7 +79,7 @@ record CatalogCommitter(
         () -> {
           order.awaitTurn();
           return new CommitState(
-              entries, versions, loads, Stream.ofNullable(request.label()).toList());
+              entries, versions, loads, Stream.ofNullable(request.label()).toList(), List.of());
         };
     Function<CommitState, CatalogChange> checked =
         state -> {

@@ -41,7 +41,8 @@ record CatalogVersion(
             namespace.settled(),
             layout.value(),
             history.map(ChunkedEntry::value).orElse(History.NONE),
-            root.hasRightsSince() ? root.getRightsSince() : root.getVersion());
+            root.hasRightsSince() ? root.getRightsSince() : root.getVersion(),
+ root.getTimeline());
     return new CatalogVersion(root, snapshot, Map.copyOf(pages), layout, history);
   }
 

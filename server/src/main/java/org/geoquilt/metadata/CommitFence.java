@@ -25,8 +25,10 @@ public final class CommitFence {
    *
    * @param id random and negative, so that no lease has it
    * @param after a version that the sender had seen before the attempt
+   * @param author the random number that tells that version from any other of its number, or 0
+   * @param timeline that of the snapshot on which the load began
    */
-  public record Ticket(long id, long token, long after) {}
+  public record Ticket(long id, long token, long after, long author, int timeline) {}
 
   private final CatalogEntries entries;
   private final VersionReader versions;
@@ -40,9 +42,11 @@ public final class CommitFence {
   }
 
   /** Returns a new ticket. It asks the catalog nothing, so its token may be out of date. */
-  public Ticket newTicket() {
+  public Ticket newTicket(int timeline) {
+    CatalogProto.Root seen =
+        versions.newest().map(CatalogVersion::root).orElse(CatalogProto.Root.getDefaultInstance());
     return new Ticket(
-        ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE, lastToken, versions.highestSeen());
+        ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE, lastToken, seen.getVersion(), seen.getAuthor(), timeline);
   }
 
   /** Notes the token that a committer has reported, for the tickets to come. */

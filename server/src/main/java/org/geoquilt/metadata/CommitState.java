@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.stream.Stream;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,9 +37,11 @@ public final class CommitState {
   private final LabelLookup labels;
 
   CommitState(
-      CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted) {
+      CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted, List<CommitFence.Ticket> tickets) {
+    List<String> own =
+        Stream.concat(PATHS.stream(), tickets.stream().map(CommitState::pathOfSeen).distinct()).toList();
     long seen = versions.highestSeen();
-    labels = loads.lookUp(wanted, paths -> readBefore(paths, entries.store()));
+    labels = loads.lookUp(wanted, paths -> readBefore(own, paths, entries.store()));
     head =
         VersionReader.notBefore(
             seen,
@@ -47,14 +50,18 @@ public final class CommitState {
     snapshot = versions.load(head.value()).snapshot();
   }
 
-  private List<Optional<MetadataStore.Entry>> readBefore(List<String> others, MetadataStore store) {
-    List<String> paths = new ArrayList<>(PATHS);
+  private List<Optional<MetadataStore.Entry>> readBefore(List<String> own, List<String> others, MetadataStore store) {
+    List<String> paths = new ArrayList<>(own);
     paths.addAll(others);
     List<Optional<MetadataStore.Entry>> read = store.readAll(paths);
-    for (int at = 0; at < PATHS.size(); at++) {
-      stored.put(PATHS.get(at), read.get(at));
+    for (int at = 0; at < own.size(); at++) {
+      stored.put(own.get(at), read.get(at));
     }
-    return read.subList(PATHS.size(), read.size());
+    return read.subList(own.size(), read.size());
+  }
+
+  private static String pathOfSeen(CommitFence.Ticket ticket) {
+    return CatalogEntries.path(CatalogEntries.VERSIONS, ticket.after());
   }
 
   private <T> Optional<CatalogEntries.Read<T>> decode(String path, Parser<T> type) {
@@ -90,6 +97,19 @@ public final class CommitState {
   /** Returns the token of the {@link CommitFence}. */
   public long token() {
     return number(CommitFence.PATH);
+  }
+
+  /**
+   * Whether the head comes after all that the sender of one of its tickets has read. Servers take
+   * clients for a moment before a forced recovery is recorded, so the timeline alone cannot tell.
+   */
+  public boolean follows(CommitFence.Ticket ticket) {
+    return ticket.timeline() == snapshot.timeline()
+        && ticket.after() <= snapshot.version()
+        && (ticket.author() == 0
+            || decode(pathOfSeen(ticket), CatalogProto.Root.parser())
+                .map(stored -> stored.value().getAuthor() == ticket.author())
+                .orElse(true));
   }
 
   public boolean isPriorityClaimed() {

@@ -44,7 +44,7 @@ class CommitStateTest {
   }
 
   private CommitState read() {
-    return committer.commitState(List.of("a", "b"));
+    return committer.commitState(List.of("a", "b"), List.of());
   }
 
   private CommitOutcome commit(Lease lease, String label, Supplier<CommitState> states) {
@@ -85,7 +85,7 @@ class CommitStateTest {
     committer.commitAll(
         lease,
         requests,
-        () -> committer.commitState(requests.values().stream().map(LoadRequest::label).toList()),
+        () -> committer.commitState(requests.values().stream().map(LoadRequest::label).toList(), List.of()),
         _ -> 0,
         state -> {
           requests.values().forEach(state.labels()::check);
@@ -149,7 +149,7 @@ class CommitStateTest {
   void testStateFromBeforeARevocationCommitsNothing() {
     Lease lease = committer.openWrite();
     CommitState old = read();
-    assertThat(other.fence().resolve(other.fence().newTicket())).isEmpty();
+    assertThat(other.fence().resolve(other.fence().newTicket(0))).isEmpty();
     Iterator<CommitState> states = Stream.of(old, read()).iterator();
 
     CommitOutcome commit = commit(lease, "a", states::next);

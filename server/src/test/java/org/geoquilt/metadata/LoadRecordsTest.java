@@ -177,14 +177,14 @@ class LoadRecordsTest {
         loads,
         () ->
             writer.commitState(
-                loads.values().stream().flatMap(load -> Stream.ofNullable(load.label())).toList()),
+                loads.values().stream().flatMap(load -> Stream.ofNullable(load.label())).toList(), List.of()),
         _ -> 0,
         state -> new CatalogChange(state.snapshot()));
   }
 
   @Test
   void testOutcomeIsUnknownOnceItsRecordIsTrimmed() {
-    CommitFence.Ticket ticket = writer.fence().newTicket();
+    CommitFence.Ticket ticket = writer.fence().newTicket(0);
     commitEpoch(Map.of(ticket.id(), LoadRequest.UNLABELLED));
     load(null);
     assertThat(writer.fence().resolve(ticket)).isPresent();

@@ -142,6 +142,12 @@ public final class ControlClient implements LoadPreparation {
   }
 
   @Override
+  public Runnable claimPriority() {
+    CutoverPriority.claimForCommit(catalog);
+    return () -> CutoverPriority.releaseAfterCommit(catalog);
+  }
+
+  @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
     try {
       Set<Long> large =

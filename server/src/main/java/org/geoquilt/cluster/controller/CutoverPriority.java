@@ -52,7 +52,7 @@ final class CutoverPriority {
   }
 
   /** Before each further attempt, since whoever else ends a commit releases the claim. */
-  private static void claimForCommit(Catalog catalog) {
+  static void claimForCommit(Catalog catalog) {
     if (claimed(catalog) == 0) {
       catalog.putNote(NOTE, COMMIT_CLAIM);
     }

@@ -151,7 +151,7 @@ final class EpochRound {
         .map(SmallLoad::ticket)
         .allMatch(
             ticket ->
-                ticket.token() == state.token() && ticket.after() <= state.snapshot().version())) {
+                ticket.token() == state.token() && state.follows(ticket))) {
       return state;
     }
     catalog.mark();
@@ -160,13 +160,22 @@ final class EpochRound {
 
   private CommitState read(List<SmallLoad> loads) {
     return catalog.commitState(
-        loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList());
+        loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList(),
+loads.stream().map(SmallLoad::ticket).toList());
   }
 
   private List<SmallLoad> admit(
       List<SmallLoad> loads, List<SmallLoad> inFlight, CommitState state) {
+    List<SmallLoad> followed = new ArrayList<>();
+    for (SmallLoad load : loads) {
+      if (state.follows(load.ticket())) {
+        followed.add(load);
+      } else {
+        byTicket.get(load.ticket().id()).verdict.complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
+      }
+    }
     EpochValidator.Decision decision =
-        shared.validator().decide(loads, inFlight, state.snapshot(), state.token(), state.labels());
+        shared.validator().decide(followed, inFlight, state.snapshot(), state.token(), state.labels());
     decision
         .rejected()
         .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));

@@ -79,8 +79,7 @@ final class EpochValidator {
       Optional<CommitVerdict> objection =
           load.ticket().token() != token
               ? Optional.of(new CommitVerdict.Fenced(token))
-              : checkHistory(load, head)
-                  .or(() -> checkLabel(load.request(), labels))
+              : checkLabel(load.request(), labels)
                   .or(() -> checkSequences(load, head))
                   .or(
                       () ->
@@ -99,17 +98,6 @@ final class EpochValidator {
       }
     }
     return decision;
-  }
-
-  /** The head was read after the sender's, so it is older only if commits have been lost. */
-  private static Optional<CommitVerdict> checkHistory(SmallLoad load, Snapshot head) {
-    return load.ticket().after() > head.version()
-        ? Optional.of(
-            new CommitVerdict.Refused(
-                SqlState.UNAVAILABLE,
-                "the catalog went back to before version " + load.ticket().after(),
-                "Nothing was changed. Try again."))
-        : Optional.empty();
   }
 
   private static Optional<CommitVerdict> checkLabel(LoadRequest request, LabelLookup labels) {

@@ -168,7 +168,7 @@ final class GroupCommit {
     List<SmallLoad.Edit> edits = edits(seen);
     long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
     return new SmallLoad(
-        catalog.fence().newTicket(),
+        catalog.fence().newTicket(writes.base().timeline()),
         request.withRows(added),
         edits,
         origins,

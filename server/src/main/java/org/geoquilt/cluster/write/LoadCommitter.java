@@ -181,7 +181,7 @@ final class LoadCommitter {
   }
 
   private LoadRecord commitInTurn(LoadRequest request, LoadQueries queries) {
-    TurnHolder turn = new TurnHolder(committers, writes.scope(keys.tables()), clock);
+    TurnHolder turn = new TurnHolder(committers, preparation, writes.scope(keys.tables()), clock);
     int quorumsLost = 0;
     for (int round = 0; round < MAX_ROUNDS; round++) {
       try (turn) {

@@ -35,6 +35,11 @@ public interface LoadPreparation {
     yieldToCutover();
   }
 
+  /** Asks all committers to wait a moment, as they do for a cutover. Returns what ends that. */
+  default Runnable claimPriority() {
+    return () -> {};
+  }
+
   /**
    * Called after a commit, and never fails. A large load that ran beside others waits a while for
    * its parts to be merged with theirs, so that the first queries need not.

@@ -19,7 +19,14 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
   private static final Duration LONGEST_COMMIT = Duration.ofSeconds(16);
   private static final Duration LONGEST_SEARCH = Duration.ofMinutes(2);
 
+  /**
+   * A load that has lost so many races within its turns has a rival that heeds none, such as a
+   * second committer. It then claims priority in the catalog too.
+   */
+  private static final int MOST_LOST_IN_TURN = 3;
+
   private final Committers committers;
+  private final LoadPreparation preparation;
   private final Turn.Scope scope;
   private final LongSupplier clock;
 
@@ -30,10 +37,13 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
   private Duration commitAllowance = SHORTEST;
   private boolean isCommitting;
   private long deadline;
+  private int lostInTurn;
+  private Runnable endOfClaim = () -> {};
 
   /** The clock counts nanoseconds. */
-  TurnHolder(Committers committers, Turn.Scope scope, LongSupplier clock) {
+  TurnHolder(Committers committers, LoadPreparation preparation, Turn.Scope scope, LongSupplier clock) {
     this.committers = committers;
+    this.preparation = preparation;
     this.scope = scope;
     this.clock = clock;
   }
@@ -54,6 +64,11 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
       take(Turn.Stage.COMMIT, commitAllowance);
       isCommitting = true;
       deadline = clock.getAsLong() + commitAllowance.toNanos();
+    } else {
+      lostInTurn++;
+    }
+    if (lostInTurn >= MOST_LOST_IN_TURN) {
+      endOfClaim = preparation.claimPriority();
     }
   }
 
@@ -73,11 +88,13 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
     return !endings.isEmpty();
   }
 
-  /** Ends the turn, if it has one. Another may be taken afterwards. It neither waits nor fails. */
+  /** Ends the turn, if it has one. Another may be taken afterwards. It never fails. */
   @Override
   public void close() {
     endings.forEach(Runnable::run);
     endings.clear();
     isCommitting = false;
+    endOfClaim.run();
+    endOfClaim = () -> {};
   }
 }

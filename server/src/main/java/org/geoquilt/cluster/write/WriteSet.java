@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.write;
 
+import org.geoquilt.error.SqlState;
+import org.geoquilt.error.SqlException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -275,8 +277,20 @@ final class WriteSet {
     return next;
   }
 
-  /** Like {@link #applyTo}, and it also fails for {@link DependencyConflicts}. */
+  /** Returns the error of a load that may have read commits which a forced recovery has lost. */
+  static SqlException lostBase() {
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the catalog went back while this transaction was open",
+        "Nothing was changed. Try again.",
+        null);
+  }
+
+  /** Like {@link #applyTo}, and it also fails for {@link DependencyConflicts} or a recovery. */
   Snapshot validate(Snapshot head) {
+    if (head.timeline() != base.timeline()) {
+      throw lostBase();
+    }
     Snapshot next = applyTo(head);
     new DependencyConflicts(next.namespace(), applyToBase().namespace())
         .requireNoneSince(head.namespace());

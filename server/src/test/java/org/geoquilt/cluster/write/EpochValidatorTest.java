@@ -44,7 +44,7 @@ class EpochValidatorTest {
     Snapshot recovered = new Snapshot(2, List.of(afterDeletion(shared, 2, 1)), Layout.UNPLACED);
     SmallLoad load =
         new SmallLoad(
-            catalog.fence().newTicket(),
+            catalog.fence().newTicket(0),
             LoadRequest.UNLABELLED,
             List.of(deletion(shared, 200)),
             List.of(),
@@ -62,29 +62,9 @@ class EpochValidatorTest {
     assertThat(decision.rejected().values()).containsExactly(new CommitVerdict.Outdated());
   }
 
-  @Test
-  void testLoadThatHasSeenALostVersionIsRefused() {
-    SmallLoad load =
-        new SmallLoad(
-            new CommitFence.Ticket(-1, 0, 3),
-            LoadRequest.UNLABELLED,
-            List.of(),
-            List.of(),
-            List.of(),
-            0);
-    Snapshot older = new Snapshot(2, List.of(), Layout.UNPLACED);
-
-    EpochValidator.Decision decision =
-        new EpochValidator()
-            .decide(List.of(load), List.of(), older, 0, catalog.loadRecords().lookUp(List.of()));
-
-    assertThat(decision.admitted()).isEmpty();
-    assertThat(decision.rejected().get(-1L)).isInstanceOf(CommitVerdict.Refused.class);
-  }
-
   private SmallLoad comparingAndDeleting(Table table, long compared, long deleted) {
     return new SmallLoad(
-        catalog.fence().newTicket(),
+        catalog.fence().newTicket(0),
         LoadRequest.UNLABELLED,
         List.of(deletion(table, deleted)),
         List.of(),
