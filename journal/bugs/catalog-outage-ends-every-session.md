@@ -29,5 +29,5 @@ A gateway that had read lost commits already refused a head with a lower number.
 - Other gateways could commit until the head had passed the lost version's number. The first gateway then read on, and committed its open load. `ForkGuard` now compares the newest version that a node knows with the stored one of that number, once for each session and each term of ZooKeeper's leader. The node gets 58000 until it has learned of the recovery, which ends its open loads.
 - A committer that had not seen the lost commits admitted a small load whose sender had. It now refuses a load that has seen a later version than the head.
 
-`ForkGuardTest` fails without the first, and `EpochValidatorTest` covers the second. Neither case was provoked on real processes.
-One case stays, by reading: a small load that reached the committer before the outage and outlives it there, which takes a recovery within about 40 s, while other loads give the lost numbers out again before its epoch begins.
+`ForkGuardTest` fails without the first, and `OtherHistoriesTest` covers the second. Neither case was provoked on real processes.
+A small load that outlived the outage at the committer was [mended later](load-outlives-a-forced-recovery.md).

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.health;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -106,7 +107,7 @@ public final class GatewayMonitor {
 
   /** Returns the verdict so far, without waiting, and watches the gateway for a while. */
   public Verdict verdictOn(String gateway) {
-    GatewayState state = states.computeIfAbsent(gateway, _ -> new GatewayState());
+    GatewayState state = stateOf(gateway);
     if (state.beginWatch()) {
       Thread.startVirtualThread(() -> watch(gateway, state));
     }
@@ -123,7 +124,29 @@ public final class GatewayMonitor {
       Q request,
       Duration limit,
       BooleanSupplier givesUp) {
-    return routes.call(routes.routeTo(gateway), gateway, method, request, limit, givesUp);
+    return callBy(routes.routeTo(gateway), gateway, method, request, limit, givesUp);
+  }
+
+  private <Q, A> Optional<A> callBy(
+      String route,
+      String gateway,
+      RpcMethod.Unary<Q, A> method,
+      Q request,
+      Duration limit,
+      BooleanSupplier givesUp) {
+    RouteTrial trial = new RouteTrial(() -> probeBy(route, gateway), stateOf(gateway)::patience);
+    return routes.call(route, gateway, method, request, limit,
+        () -> givesUp.getAsBoolean() || trial.isDead(!route.equals(routes.routeTo(gateway))));
+  }
+
+  private CompletableFuture<Boolean> probeBy(String route, String gateway) {
+    return CompletableFuture.supplyAsync(
+        () -> routes.call(route, gateway, PROBE, new EmptyMessage(), PROBE_LIMIT, () -> false).isPresent(),
+        Thread::startVirtualThread).exceptionally(_ -> false);
+  }
+
+  private GatewayState stateOf(String gateway) {
+    return states.computeIfAbsent(gateway, _ -> new GatewayState());
   }
 
   /**
@@ -137,8 +160,7 @@ public final class GatewayMonitor {
       Duration limit,
       BooleanSupplier givesUp) {
     String route = routes.routeTo(gateway);
-    return routes
-        .call(route, gateway, method, request, limit, givesUp)
+    return callBy(route, gateway, method, request, limit, givesUp)
         .or(
             () ->
                 !givesUp.getAsBoolean() && answersByAnotherRoute(gateway, route)

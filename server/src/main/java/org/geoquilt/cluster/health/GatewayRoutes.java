@@ -30,9 +30,6 @@ final class GatewayRoutes {
   /** All gateways use the same few, or each short pause of one would bring it many connections. */
   private static final int RELAYS = 3;
 
-  /** A call leaves its route once another has been the quickest for so many ticks, two probes. */
-  private static final int TICKS_UNTIL_OUTRUN = 4;
-
   private final PeerRoutes routes;
   private final Supplier<Optional<List<Member>>> members;
   private volatile List<String> relays = List.of();
@@ -67,7 +64,7 @@ final class GatewayRoutes {
     return routes.lastRoute(gateway);
   }
 
-  /** Returns nothing if the call fails, its caller gives up, or another route outruns this one. */
+  /** Returns nothing if the call fails, or its caller gives up. */
   <Q, A> Optional<A> call(
       String route,
       String gateway,
@@ -75,14 +72,8 @@ final class GatewayRoutes {
       Q request,
       Duration limit,
       BooleanSupplier givesUp) {
-    AtomicInteger outrunTicks = new AtomicInteger();
-    BooleanSupplier leaves =
-        () ->
-            givesUp.getAsBoolean()
-                || outrunTicks.updateAndGet(ticks -> route.equals(routeTo(gateway)) ? 0 : ticks + 1)
-                    >= TICKS_UNTIL_OUTRUN;
     try {
-      return routes.callUnless(route, gateway, method, request, limit, GatewayMonitor.TICK, leaves);
+      return routes.callUnless(route, gateway, method, request, limit, GatewayMonitor.TICK, givesUp);
     } catch (RpcException | SqlException failure) {
       LOG.debug("no answer to {} from {}", method.name(), gateway, failure);
       return Optional.empty();

@@ -104,6 +104,11 @@ final class GatewayState {
     refusals = 0;
   }
 
+  /** Returns after how many ticks without an answer it counts as silent. */
+  synchronized int patience() {
+    return patience;
+  }
+
   synchronized Verdict verdict() {
     if (refusals >= REFUSALS_UNTIL_LOST || silentTicks >= TICKS_UNTIL_LOST) {
       return Verdict.LOST;

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.lock;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -34,6 +35,12 @@ public final class CommitterElection {
 
   /** A keeper answers every call within a moment, even that of a statement that must wait. */
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
+
+  /**
+   * A call that fails is repeated for this long while the keeper answers its probes. That keeper is
+   * probably only short of processors, and a change of the role would put every load in doubt.
+   */
+  private static final Duration REPEAT_LIMIT = Duration.ofSeconds(15);
 
   /**
    * Two gateways that no route joins would take turns without end. So one that was deposed twice,
@@ -225,9 +232,16 @@ public final class CommitterElection {
       return Optional.of(answer(call));
     }
     // The keeper knows a repeated or late message by its numbers.
-    return noteAnswer(
-        monitor.callByAnyRoute(
-            term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT, () -> isWorthLeaving(term)));
+    long deadline = System.nanoTime() + REPEAT_LIMIT.toNanos();
+    while (true) {
+      Optional<LockProtocol.Reply> reply =
+          monitor.callByAnyRoute(
+              term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT, () -> isWorthLeaving(term));
+      if (reply.isPresent() || !isCurrent(term) || isSilent(term) || System.nanoTime() - deadline > 0) {
+        return noteAnswer(reply);
+      }
+      Uninterruptibles.sleepUninterruptibly(GatewayMonitor.TICK);
+    }
   }
 
   private LockProtocol.Reply answer(LockProtocol.Call call) {
