@@ -1,12 +1,8 @@
 package org.geoquilt.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
 import java.lang.ref.Reference;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -32,6 +28,9 @@ public final class HeapGuard implements AutoCloseable {
 
   /** Of results that are handed over. Hundreds of computations may each hold a little less. */
   private static final long FINE_GRAIN = GRAIN / 16;
+
+  /** A young collection stands in for a full one only if the next need not follow at once. */
+  private static final long LEAST_YOUNG_GAIN = SPARE / 4;
 
   private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
@@ -155,23 +154,12 @@ public final class HeapGuard implements AutoCloseable {
     }
   }
 
-  /** Whether over a quarter of the heap has survived collections. Some may have died since. */
-  public static boolean isFilling() {
-    return OldGeneration.used() > HEAP / 4;
-  }
-
   /**
-   * What has survived collections. While that is little, the young objects cannot fill the rest.
+   * Whether over a quarter of the heap has survived collections. Some may have died since. While it
+   * is less, the young objects cannot fill the rest.
    */
-  private static final class OldGeneration {
-    private static final List<MemoryPoolMXBean> POOLS =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
-            .toList();
-
-    static long used() {
-      return POOLS.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-    }
+  public static boolean isFilling() {
+    return Generations.oldBytes() > HEAP / 4;
   }
 
   private static void check(long more, long total) {
@@ -203,14 +191,20 @@ public final class HeapGuard implements AutoCloseable {
    * Garbage and soft caches count as used. The collector gives up the caches only before it refuses
    * an allocation, so one is tried that cannot succeed; one that could would starve other threads.
    *
-   * <p>A collection stops the whole node. So one serves all who asked before it, and the node is
-   * left to run between two, however many ask.
+   * <p>A full collection stops the whole node. So a young one is tried first, one full one serves
+   * all who asked before it, and the node is left to run between two, however many ask.
    */
   @SuppressWarnings("ReachabilityFenceUsage") // It only keeps the compiler from dropping the array.
   private static synchronized boolean isFreeAfterCollecting(
       long bytes, boolean dropCaches, long asked) {
     if (lastCollection - asked > 0 || bytes <= unused()) {
       return bytes <= unused();
+    }
+    if (bytes + LEAST_YOUNG_GAIN <= unused() + Generations.newBytes()) {
+      Generations.collectNew();
+      if (bytes + LEAST_YOUNG_GAIN <= unused()) {
+        return true;
+      }
     }
     Uninterruptibles.sleepUninterruptibly(
         Duration.ofNanos(Math.min(LONGEST_REST, nextCollection - System.nanoTime())));

@@ -42,7 +42,7 @@ record CatalogVersion(
             layout.value(),
             history.map(ChunkedEntry::value).orElse(History.NONE),
             root.hasRightsSince() ? root.getRightsSince() : root.getVersion(),
- root.getTimeline());
+            root.getTimeline());
     return new CatalogVersion(root, snapshot, Map.copyOf(pages), layout, history);
   }
 

@@ -46,7 +46,11 @@ public final class CommitFence {
     CatalogProto.Root seen =
         versions.newest().map(CatalogVersion::root).orElse(CatalogProto.Root.getDefaultInstance());
     return new Ticket(
-        ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE, lastToken, seen.getVersion(), seen.getAuthor(), timeline);
+        ThreadLocalRandom.current().nextLong() | Long.MIN_VALUE,
+        lastToken,
+        seen.getVersion(),
+        seen.getAuthor(),
+        timeline);
   }
 
   /** Notes the token that a committer has reported, for the tickets to come. */

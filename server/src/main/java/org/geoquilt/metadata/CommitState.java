@@ -1,12 +1,12 @@
 package org.geoquilt.metadata;
 
-import java.util.stream.Stream;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
@@ -37,9 +37,14 @@ public final class CommitState {
   private final LabelLookup labels;
 
   CommitState(
-      CatalogEntries entries, VersionReader versions, LoadRecords loads, List<String> wanted, List<CommitFence.Ticket> tickets) {
+      CatalogEntries entries,
+      VersionReader versions,
+      LoadRecords loads,
+      List<String> wanted,
+      List<CommitFence.Ticket> tickets) {
     List<String> own =
-        Stream.concat(PATHS.stream(), tickets.stream().map(CommitState::pathOfSeen).distinct()).toList();
+        Stream.concat(PATHS.stream(), tickets.stream().map(CommitState::pathOfSeen).distinct())
+            .toList();
     long seen = versions.highestSeen();
     labels = loads.lookUp(wanted, paths -> readBefore(own, paths, entries.store()));
     head =
@@ -50,7 +55,8 @@ public final class CommitState {
     snapshot = versions.load(head.value()).snapshot();
   }
 
-  private List<Optional<MetadataStore.Entry>> readBefore(List<String> own, List<String> others, MetadataStore store) {
+  private List<Optional<MetadataStore.Entry>> readBefore(
+      List<String> own, List<String> others, MetadataStore store) {
     List<String> paths = new ArrayList<>(own);
     paths.addAll(others);
     List<Optional<MetadataStore.Entry>> read = store.readAll(paths);

@@ -85,7 +85,9 @@ class CommitStateTest {
     committer.commitAll(
         lease,
         requests,
-        () -> committer.commitState(requests.values().stream().map(LoadRequest::label).toList(), List.of()),
+        () ->
+            committer.commitState(
+                requests.values().stream().map(LoadRequest::label).toList(), List.of()),
         _ -> 0,
         state -> {
           requests.values().forEach(state.labels()::check);

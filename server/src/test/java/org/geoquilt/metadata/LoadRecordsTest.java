@@ -177,7 +177,8 @@ class LoadRecordsTest {
         loads,
         () ->
             writer.commitState(
-                loads.values().stream().flatMap(load -> Stream.ofNullable(load.label())).toList(), List.of()),
+                loads.values().stream().flatMap(load -> Stream.ofNullable(load.label())).toList(),
+                List.of()),
         _ -> 0,
         state -> new CatalogChange(state.snapshot()));
   }

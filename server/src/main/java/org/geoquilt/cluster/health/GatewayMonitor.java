@@ -1,12 +1,12 @@
 package org.geoquilt.cluster.health;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -135,14 +135,23 @@ public final class GatewayMonitor {
       Duration limit,
       BooleanSupplier givesUp) {
     RouteTrial trial = new RouteTrial(() -> probeBy(route, gateway), stateOf(gateway)::patience);
-    return routes.call(route, gateway, method, request, limit,
+    return routes.call(
+        route,
+        gateway,
+        method,
+        request,
+        limit,
         () -> givesUp.getAsBoolean() || trial.isDead(!route.equals(routes.routeTo(gateway))));
   }
 
   private CompletableFuture<Boolean> probeBy(String route, String gateway) {
     return CompletableFuture.supplyAsync(
-        () -> routes.call(route, gateway, PROBE, new EmptyMessage(), PROBE_LIMIT, () -> false).isPresent(),
-        Thread::startVirtualThread).exceptionally(_ -> false);
+            () ->
+                routes
+                    .call(route, gateway, PROBE, new EmptyMessage(), PROBE_LIMIT, () -> false)
+                    .isPresent(),
+            Thread::startVirtualThread)
+        .exceptionally(_ -> false);
   }
 
   private GatewayState stateOf(String gateway) {

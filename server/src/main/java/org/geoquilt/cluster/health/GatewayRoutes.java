@@ -3,7 +3,6 @@ package org.geoquilt.cluster.health;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -73,7 +72,8 @@ final class GatewayRoutes {
       Duration limit,
       BooleanSupplier givesUp) {
     try {
-      return routes.callUnless(route, gateway, method, request, limit, GatewayMonitor.TICK, givesUp);
+      return routes.callUnless(
+          route, gateway, method, request, limit, GatewayMonitor.TICK, givesUp);
     } catch (RpcException | SqlException failure) {
       LOG.debug("no answer to {} from {}", method.name(), gateway, failure);
       return Optional.empty();

@@ -237,7 +237,10 @@ public final class CommitterElection {
       Optional<LockProtocol.Reply> reply =
           monitor.callByAnyRoute(
               term.gateway(), LockProtocol.CALL, call, ANSWER_LIMIT, () -> isWorthLeaving(term));
-      if (reply.isPresent() || !isCurrent(term) || isSilent(term) || System.nanoTime() - deadline > 0) {
+      if (reply.isPresent()
+          || !isCurrent(term)
+          || isSilent(term)
+          || System.nanoTime() - deadline > 0) {
         return noteAnswer(reply);
       }
       Uninterruptibles.sleepUninterruptibly(GatewayMonitor.TICK);

@@ -149,9 +149,7 @@ final class EpochRound {
     CommitState state = read(loads);
     if (loads.stream()
         .map(SmallLoad::ticket)
-        .allMatch(
-            ticket ->
-                ticket.token() == state.token() && state.follows(ticket))) {
+        .allMatch(ticket -> ticket.token() == state.token() && state.follows(ticket))) {
       return state;
     }
     catalog.mark();
@@ -161,7 +159,7 @@ final class EpochRound {
   private CommitState read(List<SmallLoad> loads) {
     return catalog.commitState(
         loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList(),
-loads.stream().map(SmallLoad::ticket).toList());
+        loads.stream().map(SmallLoad::ticket).toList());
   }
 
   private List<SmallLoad> admit(
@@ -171,11 +169,16 @@ loads.stream().map(SmallLoad::ticket).toList());
       if (state.follows(load.ticket())) {
         followed.add(load);
       } else {
-        byTicket.get(load.ticket().id()).verdict.complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
+        byTicket
+            .get(load.ticket().id())
+            .verdict
+            .complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
       }
     }
     EpochValidator.Decision decision =
-        shared.validator().decide(followed, inFlight, state.snapshot(), state.token(), state.labels());
+        shared
+            .validator()
+            .decide(followed, inFlight, state.snapshot(), state.token(), state.labels());
     decision
         .rejected()
         .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));

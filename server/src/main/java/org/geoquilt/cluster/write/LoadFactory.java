@@ -65,7 +65,8 @@ public final class LoadFactory {
   /** Commits a change that has no rows, such as a named snapshot, in a turn of its own. */
   public void commit(LoadRequest request, Function<Snapshot, CatalogChange> decide) {
     try (Lease lease = catalog.openLoad(request.label());
-        TurnHolder turn = new TurnHolder(committers, preparation, Turn.Scope.NONE, System::nanoTime)) {
+        TurnHolder turn =
+            new TurnHolder(committers, preparation, Turn.Scope.NONE, System::nanoTime)) {
       preparation.yieldToCutover();
       catalog.commit(lease, request, turn, decide);
     }

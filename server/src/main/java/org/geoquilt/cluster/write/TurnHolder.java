@@ -41,7 +41,8 @@ final class TurnHolder implements CommitOrder, AutoCloseable {
   private Runnable endOfClaim = () -> {};
 
   /** The clock counts nanoseconds. */
-  TurnHolder(Committers committers, LoadPreparation preparation, Turn.Scope scope, LongSupplier clock) {
+  TurnHolder(
+      Committers committers, LoadPreparation preparation, Turn.Scope scope, LongSupplier clock) {
     this.committers = committers;
     this.preparation = preparation;
     this.scope = scope;

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.error.SqlState;
-import org.geoquilt.error.SqlException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,6 +12,8 @@ import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.storage.layer.ChangeLog;
 
 /** A load's write set: what it does to each table, on top of the snapshot that it reads. */

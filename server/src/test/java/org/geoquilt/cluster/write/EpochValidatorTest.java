@@ -12,7 +12,6 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CommitFence;
 import org.geoquilt.metadata.LoadRequest;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.tiling.Layout;
