@@ -20,6 +20,9 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
   /** A worker with no more heap than this is one of hundreds on its machine. */
   private static final long CROWDED_HEAP = 256;
 
+  /** A smaller heap has too few of the large regions that G1 needs here. */
+  private static final long LARGE_HEAP = 1536;
+
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -44,13 +47,23 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
         isAlone);
   }
 
-  /** A worker's objects die with their task, so the simplest collectors are also the cheapest. */
+  /**
+   * Most of a worker's objects die with their task, so the simplest collectors are also the
+   * cheapest. But a feed fills their old generation every few minutes, and few cores then need over
+   * half a second for a large heap. See journal/workers-without-full-collections.md.
+   */
   public List<String> workerOptions() {
-    List<String> options = options(threads <= 2 ? "Serial" : "Parallel");
+    boolean collectsConcurrently = threads <= 2 && heap.mebibytes() >= LARGE_HEAP;
+    List<String> options = options(collectsConcurrently ? "G1" : threads <= 2 ? "Serial" : "Parallel");
     options.add(networkCap(4));
     options.add("-D" + BufferPool.SIZE_PROPERTY + "=" + buffers().mebibytes());
     if (heap.mebibytes() <= CROWDED_HEAP) {
       options.addAll(List.of("-Xms16m", "-XX:ReservedCodeCacheSize=48m"));
+    } else if (collectsConcurrently) {
+      // With its own sizes, G1 marks the heap every few seconds, and costs an eighth more CPU.
+      options.add("-Xms" + heap);
+      options.add("-XX:MaxNewSize=" + heap.mebibytes() * 4 / 15 + "m");
+      options.add("-XX:G1HeapRegionSize=16m");
     } else {
       options.add(startingHeap());
     }
