@@ -722,6 +722,35 @@ class LockWaitsTest {
     assertThat(ann.run("TABLE large; COMMIT")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "INSERT INTO t VALUES (2, 7); COMMIT # 23505 # 1|1 2|7",
+        "ROLLBACK # 23505 # 1|1 2|2",
+        "COMMIT # ok # 2|1"
+      })
+  void testUpdateWaitsForTheRowThatHasItsNewKeyBeforeItLocksTheKey(
+      String ending, String state, String rows) throws Exception {
+    ann.run("BEGIN; DELETE FROM t WHERE id = 2");
+    Future<?> waiting = startWaiting(bob, "UPDATE t SET id = 2 WHERE id = 1", 1);
+    ann.run(ending);
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
+  @Test
+  void testUpdateLocksItsNewKeyOnceTheOtherRowHasGone() throws Exception {
+    ann.run("BEGIN; DELETE FROM t WHERE id = 2");
+    Future<?> waiting = startWaiting(bob, "BEGIN; UPDATE t SET id = 2 WHERE id = 1", 1);
+    ann.run("COMMIT");
+    waiting.get();
+    assertThat(eve.failure("BEGIN; " + IMPATIENT + "INSERT INTO t VALUES (2, 9)"))
+        .isEqualTo("55P03");
+    bob.run("COMMIT");
+    assertThat(rowsOf("t")).isEqualTo("2|1");
+  }
+
   @Test
   void testNumberThatIsDrawnAgainWaitsForItsFirstRow() throws Exception {
     ann.run("CREATE TABLE large (id serial PRIMARY KEY)");

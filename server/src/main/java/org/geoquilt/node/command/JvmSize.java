@@ -54,7 +54,8 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
    */
   public List<String> workerOptions() {
     boolean collectsConcurrently = threads <= 2 && heap.mebibytes() >= LARGE_HEAP;
-    List<String> options = options(collectsConcurrently ? "G1" : threads <= 2 ? "Serial" : "Parallel");
+    List<String> options =
+        options(collectsConcurrently ? "G1" : threads <= 2 ? "Serial" : "Parallel");
     options.add(networkCap(4));
     options.add("-D" + BufferPool.SIZE_PROPERTY + "=" + buffers().mebibytes());
     if (heap.mebibytes() <= CROWDED_HEAP) {

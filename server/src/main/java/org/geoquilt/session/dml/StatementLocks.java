@@ -80,20 +80,32 @@ final class StatementLocks {
   void finishInsert(WrittenItems written, boolean locksDrawnKeys) {
     checkKeys();
     if (written.hasChosenKeys() || locksDrawnKeys) {
-      LockOutcome.Grant grant = waiter.acquire(List.of(written.keys()), List.of());
-      transaction.locks().settle();
-      if (grant instanceof LockOutcome.Changed) {
-        load.validateNow(transaction.loadQueries());
-      }
+      lockKeys(written);
+    }
+  }
+
+  private void lockKeys(WrittenItems written) {
+    LockOutcome.Grant grant = waiter.acquire(List.of(written.keys()), List.of());
+    transaction.locks().settle();
+    if (grant instanceof LockOutcome.Changed) {
+      load.validateNow(transaction.loadQueries());
     }
   }
 
   /**
    * Ends an attempt at any other change. Under REPEATABLE READ, it fails with 40001 where it would
-   * be outdated.
+   * be outdated. Rows and keys are locked in one call, unless a key has a duplicate. It then waits
+   * for that row first, as an INSERT does. An upsert has handled its duplicates itself.
    */
   Verdict finishChange(WrittenItems written, Optional<SkippedRows> skipped) {
-    List<LockClaim> lasting = new ArrayList<>(List.of(written.rows(), written.keys()));
+    boolean defersKeys =
+        skipped.isEmpty()
+            && written.hasChosenKeys()
+            && load.findDuplicate(transaction.loadQueries()).isPresent();
+    List<LockClaim> lasting = new ArrayList<>(List.of(written.rows()));
+    if (!defersKeys) {
+      lasting.add(written.keys());
+    }
     List<LockClaim> momentary = new ArrayList<>();
     skipped.ifPresent(rows -> (rows.compared() ? lasting : momentary).add(claimOf(rows)));
     LockOutcome.Grant grant = waiter.acquire(lasting, momentary);
@@ -115,6 +127,9 @@ final class StatementLocks {
     transaction.locks().settle();
     skipped.filter(SkippedRows::compared).ifPresent(this::requireAtCommit);
     checkKeys();
+    if (defersKeys) {
+      lockKeys(written);
+    }
     return new Current();
   }
 
