@@ -126,8 +126,8 @@ class BackupTest {
     String good = Files.readString(file);
     Files.writeString(file, good.replace("varying(20)", "varying(21)"));
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("manifest.json is damaged");
-    Files.writeString(file, good.replace("\"format\" : 4", "\"format\" : 6"));
-    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 6");
+    Files.writeString(file, good.replace("\"format\" : 6", "\"format\" : 7"));
+    assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("format version 7");
     Files.writeString(file, good);
     Files.writeString(file.resolveSibling(manifest.tables().get(1).file()), "");
     assertThatThrownBy(() -> restore("damaged")).hasMessageContaining("2.copy.zst is damaged");

@@ -22,6 +22,7 @@ import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.ListedName;
+import org.geoquilt.data.format.columns.ColumnBlock;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -239,10 +240,11 @@ public final class Backup {
               reader
                   .unwrap(PGConnection.class)
                   .getCopyAPI()
-                  .copyOut("COPY " + source + " TO STDOUT (FORMAT backup)");
+                  .copyOut("COPY " + source + " TO STDOUT (FORMAT backup_columns)");
           String sha256 = write(copy, file);
           files[number] =
-              new Manifest.Rows(table, file, copy.getHandledRowCount(), sha256, true, kind);
+              new Manifest.Rows(
+                  table, file, copy.getHandledRowCount(), sha256, RowEncoding.COLUMNS, kind);
         });
     long saved = Stream.of(files).mapToLong(Manifest.Rows::count).sum();
     if (saved != rows) {
@@ -258,9 +260,9 @@ public final class Backup {
       HashingOutputStream hashed = new HashingOutputStream(Hashing.sha256(), file.stream());
       try (OutputStream out =
           new BufferedOutputStream(new ZstdOutputStream(hashed, 1), BUFFER_BYTES)) {
-        for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
-          out.write(row);
-          progress.row();
+        for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {
+          out.write(block);
+          progress.add(ColumnBlock.rowsOf(block));
         }
       }
       file.publish();

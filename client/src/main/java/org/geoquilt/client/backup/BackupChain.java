@@ -1,9 +1,11 @@
 package org.geoquilt.client.backup;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
@@ -11,7 +13,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A backup, and the earlier ones on which it depends. Each names the one before it by the checksum
@@ -21,11 +27,18 @@ final class BackupChain {
   /** In place of a snapshot's name, it means the tables of the backup's own version. */
   static final String PRESENT = "";
 
+  private static final int MOST_VERIFIERS = 4;
+
   /** One file of one link. */
   record File(BackupFolder folder, Manifest.Rows rows) {
     IOException damaged() {
       return Manifest.damaged(folder.addressOf(rows.file()));
     }
+  }
+
+  /** What is done with a file. */
+  interface Reading {
+    void read(File file) throws IOException;
   }
 
   private record TableVersion(String snapshot, String table) {}
@@ -115,14 +128,49 @@ final class BackupChain {
 
   /** Fails unless every file of every link passes its checksum. */
   BackupChain verified() throws IOException {
+    List<File> files = new ArrayList<>();
     for (Link link : links) {
-      for (Manifest.Rows rows : Set.copyOf(link.files.values())) {
-        if (rows.kind() != Manifest.Rows.Kind.INHERITED) {
-          verify(new File(link.folder, rows));
-        }
-      }
+      link.files.values().stream()
+          .filter(rows -> rows.kind() != Manifest.Rows.Kind.INHERITED)
+          .distinct()
+          .forEach(rows -> files.add(new File(link.folder, rows)));
     }
+    readAll(files, MOST_VERIFIERS, BackupChain::verify);
     return this;
+  }
+
+  /**
+   * Reads files on at most so many threads. After a failure it begins no more, and throws that of
+   * the earliest file.
+   */
+  static void readAll(List<File> files, int threads, Reading reading) throws IOException {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      List<Future<?>> reads = new ArrayList<>();
+      for (File file : files) {
+        reads.add(pool.submit(() -> readUnless(hasFailed, file, reading)));
+      }
+      for (Future<?> read : reads) {
+        Uninterruptibles.getUninterruptibly(read);
+      }
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IllegalStateException(e.getCause());
+    }
+  }
+
+  private static File readUnless(AtomicBoolean hasFailed, File file, Reading reading)
+      throws IOException {
+    try {
+      if (!hasFailed.get()) {
+        reading.read(file);
+      }
+      return file;
+    } catch (IOException | RuntimeException | Error e) {
+      hasFailed.set(true);
+      throw e;
+    }
   }
 
   private static void verify(File file) throws IOException {

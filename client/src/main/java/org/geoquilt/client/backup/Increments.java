@@ -84,6 +84,10 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
     if (inherited == null) {
       return whole(table, "the earlier backup has no table of that name");
     }
+    if (earlier.entriesOf(BackupChain.PRESENT, table).getFirst().encoding()
+        != RowEncoding.COLUMNS) {
+      return whole(table, "the earlier backup has an older format");
+    }
     Savepoint before = connection.setSavepoint();
     try {
       return compare(inherited, rows);

@@ -33,7 +33,7 @@ import org.geoquilt.data.format.Quoting;
  * What a backup holds. Its file is JSON, and its checksum is of Backup without white space.
  *
  * <pre>
- * File       := {"format": 4 or 5, "sha256": hex, "backup": Backup}
+ * File       := {"format": 6, "sha256": hex, "backup": Backup}
  * Backup     := {"snapshot": number, "taken": text, "definitions": [Definition*],
  *                "tables": [Rows*], "labels": [text*], "loads": [Load*],
  *                "audit": [[text*]*], "dependencies": [[text, text]*], "gaps": [text*],
@@ -42,14 +42,14 @@ import org.geoquilt.data.format.Quoting;
  * Named      := {"name": text, "backup": Backup}
  * Definition := {"kind": text, "name": text, "sql": text, "types": text or null}
  * Rows       := {"table": text, "file": text, "count": number, "sha256": hex, "numbered": boolean,
- *                "kind": "REMOVED", "INHERITED" or absent}
+ *                "columns": true or absent, "kind": "REMOVED", "INHERITED" or absent}
  * Load       := {"label": text, "rows": text, "user": text, "digest": text, "tables": text,
  *                "plain": true or absent}
  * </pre>
  *
  * Format 1 has neither types nor numbered files. Formats 1 and 2 have no loads, audit or snapshots.
- * Format 3 has no dependencies, gaps or plain labels. Only a backup that depends on an earlier one
- * has format 5.
+ * Format 3 has no dependencies, gaps or plain labels. Format 4 depends on no earlier backup. Up to
+ * format 5, no file has columns.
  *
  * @param snapshot the catalog's version
  * @param definitions in the order in which they must be run
@@ -73,8 +73,7 @@ public record Manifest(
     String lineage,
     Optional<Earlier> earlier) {
   static final String FILE = "manifest.json";
-  private static final int FORMAT = 5;
-  private static final int FORMAT_WITHOUT_EARLIER = 4;
+  private static final int FORMAT = 6;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /**
@@ -119,18 +118,13 @@ public record Manifest(
     }
   }
 
-  /**
-   * One of a table's files: the text of COPY, compressed with Zstandard.
-   *
-   * @param numbered whether a line has the row's id and all its columns. Otherwise it has those
-   *     that are not generated
-   */
+  /** One of a table's files, which is compressed with Zstandard. */
   public record Rows(
-      String table, String file, long count, String sha256, boolean numbered, Kind kind) {
+      String table, String file, long count, String sha256, RowEncoding encoding, Kind kind) {
     /** What an entry says of its table's rows. */
     public enum Kind {
       STORED("STORED"),
-      /** The file's lines are the ids of rows in earlier backups, which the table has lost. */
+      /** The file's rows are the ids of rows in earlier backups, which the table has lost. */
       REMOVED("REMOVED"),
       /**
        * The table has so many rows in the earlier backup. In place of a file stands the name of a
@@ -154,7 +148,7 @@ public record Manifest(
     }
 
     static Rows inherited(String table, String snapshot, long count) {
-      return new Rows(table, snapshot, count, "", true, Kind.INHERITED);
+      return new Rows(table, snapshot, count, "", RowEncoding.COLUMNS, Kind.INHERITED);
     }
 
     static long total(List<Rows> entries) {
@@ -238,10 +232,7 @@ public record Manifest(
 
   void writeTo(BackupFolder folder) throws IOException {
     JsonNode content = toJson();
-    ObjectNode file =
-        JSON.createObjectNode()
-            .put("format", earlier.isPresent() ? FORMAT : FORMAT_WITHOUT_EARLIER)
-            .put("sha256", digest(content));
+    ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
     folder.write(FILE, file.set("backup", content).toPrettyString().getBytes(UTF_8));
   }
 
@@ -265,7 +256,10 @@ public record Manifest(
               .put("file", each.file)
               .put("count", each.count)
               .put("sha256", each.sha256)
-              .put("numbered", each.numbered);
+              .put("numbered", each.encoding != RowEncoding.TEXT);
+      if (each.encoding == RowEncoding.COLUMNS) {
+        file.put("columns", true);
+      }
       if (each.kind != Rows.Kind.STORED) {
         file.put("kind", each.kind.word);
       }
@@ -314,7 +308,7 @@ public record Manifest(
                     text(each, "file"),
                     each.path("count").asLong(),
                     text(each, "sha256"),
-                    each.path("numbered").asBoolean(),
+                    encodingOf(each),
                     Rows.Kind.of(each.path("kind").asText(Rows.Kind.STORED.word)))),
         list(backup.path(backup.has("loads") ? "loads" : "labels"), SavedLabel::of),
         list(backup.path("audit"), row -> list(row, JsonNode::asText)),
@@ -328,6 +322,13 @@ public record Manifest(
                 link ->
                     new Earlier(
                         text(link, "address"), text(link, "relative"), text(link, "sha256"))));
+  }
+
+  private static RowEncoding encodingOf(JsonNode rows) {
+    if (rows.path("columns").asBoolean()) {
+      return RowEncoding.COLUMNS;
+    }
+    return rows.path("numbered").asBoolean() ? RowEncoding.NUMBERED_TEXT : RowEncoding.TEXT;
   }
 
   private static String text(JsonNode object, String key) {

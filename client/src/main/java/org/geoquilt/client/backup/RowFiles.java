@@ -1,7 +1,5 @@
 package org.geoquilt.client.backup;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -14,9 +12,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.geoquilt.data.format.ListedName;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
@@ -27,33 +31,42 @@ import org.postgresql.copy.PGCopyOutputStream;
 record RowFiles(String table, List<BackupChain.File> files) {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  /** A line that is given this number is not copied. */
-  private static final long LEFT_OUT = Long.MIN_VALUE;
+  /** A gateway takes about as many rows as so many threads can decompress and renumber. */
+  private static final int MOST_READERS = 4;
 
   /** Reads them all, and returns the order of their rows if they have one. */
   RowOrder survey() throws IOException {
-    RowOrder order = new RowOrder();
+    Queue<RowOrder> ofFiles = new ConcurrentLinkedQueue<>();
     write(
         OutputStream.nullOutputStream(),
-        id -> {
-          order.add(id);
-          return 0;
+        () -> {
+          RowOrder own = new RowOrder();
+          ofFiles.add(own);
+          return id -> {
+            own.add(id);
+            return RowEncoding.LEFT_OUT;
+          };
         });
+    RowOrder order = new RowOrder();
+    ofFiles.forEach(order::addAll);
     return order;
   }
 
   /** Sends them as one COPY. */
   void load(Connection connection) throws IOException, SQLException {
-    boolean numbered = files.getFirst().rows().numbered();
+    boolean numbered = encoding() != RowEncoding.TEXT;
     RowOrder order = numbered ? survey() : new RowOrder();
     String sql =
-        "COPY %s FROM STDIN (FORMAT backup%s)"
+        "COPY %s FROM STDIN (FORMAT %s%s)"
             .formatted(
-                ListedName.parse(table).sql(), numbered ? ", POSITIONS " + order.pack() : "");
+                ListedName.parse(table).sql(),
+                encoding().copyFormat(),
+                numbered ? ", POSITIONS " + order.pack() : "");
     PGCopyOutputStream copy = new PGCopyOutputStream(connection.unwrap(PGConnection.class), sql);
     try {
+      // This stream also keeps the writes of several threads apart.
       OutputStream out = new BufferedOutputStream(copy, BUFFER_BYTES);
-      write(out, order::positionOf);
+      write(out, () -> order::positionOf);
       out.flush();
     } catch (IOException e) {
       if (e.getCause() instanceof SQLException cause) {
@@ -65,29 +78,38 @@ record RowFiles(String table, List<BackupChain.File> files) {
     requireAll(copy.endCopy());
   }
 
+  private RowEncoding encoding() {
+    return files.getFirst().rows().encoding();
+  }
+
   private void requireAll(long rows) throws IOException {
     if (rows != Manifest.Rows.total(Lists.transform(files, BackupChain.File::rows))) {
       throw files.getFirst().damaged();
     }
   }
 
-  /** Writes the rows that no file removes. */
-  private void write(OutputStream out, LongUnaryOperator renumber) throws IOException {
+  /** Writes the rows that no file removes. Each file gets a numbering, which one thread uses. */
+  private void write(OutputStream out, Supplier<LongUnaryOperator> numberings) throws IOException {
     long[] removed = removedIds();
-    long[] skipped = {0};
-    long lines = 0;
-    for (BackupChain.File file : filesOf(Manifest.Rows.Kind.STORED)) {
-      lines += file.rows().count();
-      copy(
-          file,
-          out,
-          id -> {
-            boolean isRemoved = Arrays.binarySearch(removed, id) >= 0;
-            skipped[0] += isRemoved ? 1 : 0;
-            return isRemoved ? LEFT_OUT : renumber.applyAsLong(id);
-          });
-    }
-    requireAll(lines - skipped[0]);
+    List<BackupChain.File> stored = filesOf(Manifest.Rows.Kind.STORED);
+    LongAdder skipped = new LongAdder();
+    BackupChain.readAll(
+        stored,
+        encoding().writesWholeRows() ? MOST_READERS : 1,
+        file -> {
+          LongUnaryOperator renumber = numberings.get();
+          copy(
+              file,
+              out,
+              id -> {
+                if (Arrays.binarySearch(removed, id) < 0) {
+                  return renumber.applyAsLong(id);
+                }
+                skipped.increment();
+                return RowEncoding.LEFT_OUT;
+              });
+        });
+    requireAll(stored.stream().mapToLong(file -> file.rows().count()).sum() - skipped.sum());
   }
 
   /** No id is stored twice in a chain, so it does not matter in which link a row is removed. */
@@ -99,7 +121,7 @@ record RowFiles(String table, List<BackupChain.File> files) {
           OutputStream.nullOutputStream(),
           id -> {
             ids.add(id);
-            return LEFT_OUT;
+            return RowEncoding.LEFT_OUT;
           });
     }
     long[] sorted = ids.build().toArray();
@@ -111,52 +133,19 @@ record RowFiles(String table, List<BackupChain.File> files) {
     return files.stream().filter(file -> file.rows().kind() == kind).toList();
   }
 
-  private static void copy(BackupChain.File file, OutputStream out, LongUnaryOperator renumber)
+  private void copy(BackupChain.File file, OutputStream out, LongUnaryOperator renumber)
       throws IOException {
     Manifest.Rows rows = file.rows();
     try (HashingInputStream hashed =
             new HashingInputStream(Hashing.sha256(), file.folder().read(rows.file()));
-        InputStream text = new ZstdInputStream(hashed)) {
-      if (copyLines(text, out, rows.numbered(), renumber) != rows.count()
+        InputStream plain = new ZstdInputStream(hashed)) {
+      if (rows.encoding() != encoding()
+          || encoding().copy(plain, out, renumber) != rows.count()
           || !hashed.hash().toString().equals(rows.sha256())) {
         throw file.damaged();
       }
+    } catch (SqlException e) {
+      throw e.state() == SqlState.OUT_OF_MEMORY ? new IOException(e.getMessage()) : file.damaged();
     }
-  }
-
-  /** Replaces the number that starts each line, if they are numbered, and counts the lines. */
-  private static long copyLines(
-      InputStream in, OutputStream out, boolean numbered, LongUnaryOperator renumber)
-      throws IOException {
-    byte[] bytes = new byte[BUFFER_BYTES];
-    long lines = 0;
-    long id = 0;
-    boolean inId = numbered;
-    OutputStream line = out;
-    for (int end = in.read(bytes); end >= 0; end = in.read(bytes)) {
-      int unwritten = 0;
-      for (int at = 0; at < end; at++) {
-        if (inId && bytes[at] >= '0' && bytes[at] <= '9') {
-          id = id * 10 + bytes[at] - '0';
-          unwritten = at + 1;
-          continue;
-        }
-        if (inId) {
-          long number = renumber.applyAsLong(id);
-          line = number == LEFT_OUT ? OutputStream.nullOutputStream() : out;
-          line.write(Long.toString(number).getBytes(US_ASCII));
-          id = 0;
-          inId = false;
-        }
-        if (bytes[at] == '\n') {
-          line.write(bytes, unwritten, at + 1 - unwritten);
-          unwritten = at + 1;
-          lines++;
-          inId = numbered;
-        }
-      }
-      line.write(bytes, unwritten, end - unwritten);
-    }
-    return lines;
   }
 }

@@ -1,7 +1,7 @@
 package org.geoquilt.client.backup;
 
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.TreeMap;
 
 /**
@@ -17,12 +17,19 @@ final class RowOrder {
     long position;
   }
 
-  private final Map<Long, Span> spans = new HashMap<>();
+  private final Long2ObjectMap<Span> spans = new Long2ObjectOpenHashMap<>();
 
   void add(long id) {
-    Span span = spans.computeIfAbsent(id >> SPAN_BITS, _ -> new Span());
+    Span span = spans.computeIfAbsent(id >> SPAN_BITS, (long _) -> new Span());
     span.least = Math.min(span.least, id);
     span.greatest = Math.max(span.greatest, id);
+  }
+
+  void addAll(RowOrder other) {
+    for (Span span : other.spans.values()) {
+      add(span.least);
+      add(span.greatest);
+    }
   }
 
   /** Call it when all ids have been added. Returns a number that no position reaches. */

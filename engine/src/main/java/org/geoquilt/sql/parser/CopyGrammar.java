@@ -2,10 +2,12 @@ package org.geoquilt.sql.parser;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ObjectArrays;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.geoquilt.data.format.Quoting;
@@ -35,23 +37,25 @@ final class CopyGrammar {
     tokens.expect("copy");
     if (tokens.at("(")) {
       Statement.Query query = tokens.bracketed(() -> DmlGrammar.query(tokens));
-      return tokens.accept("to", "stdout", "(", "format", "backup", ")")
-          ? new Statement.CopyTo(query, null, backupOptions())
-          : copyTo(query, null, tokens);
+      return backupOut(tokens)
+          .<Statement>map(options -> new Statement.CopyTo(query, null, options))
+          .orElseGet(() -> copyTo(query, null, tokens));
     }
     TableName table = TableName.parse(tokens);
     List<String> columns = tokens.optionalNames();
-    if (columns.isEmpty() && tokens.accept("to", "stdout", "(", "format", "backup", ")")) {
-      return new Statement.CopyTo(selection(table, columns), table, backupOptions());
+    Optional<CopyOptions> backup = columns.isEmpty() ? backupOut(tokens) : Optional.empty();
+    if (backup.isPresent()) {
+      return new Statement.CopyTo(selection(table, columns), table, backup.get());
     }
     if (!tokens.accept("from")) {
       return copyTo(selection(table, columns), columns.isEmpty() ? table : null, tokens);
     }
-    if (columns.isEmpty() && tokens.accept("stdin", "(", "format", "backup")) {
+    backup = columns.isEmpty() ? backupFormat(tokens, "stdin", "(", "format") : Optional.empty();
+    if (backup.isPresent()) {
       OptionalLong positions =
           tokens.accept(",", "positions") ? OptionalLong.of(tokens.count()) : OptionalLong.empty();
       tokens.expect(")");
-      return new Statement.RestoreRows(table, positions, backupOptions());
+      return new Statement.RestoreRows(table, positions, backup.get());
     }
     CopyOptions options = clientOptions(tokens);
     tokens.refuse("where");
@@ -73,8 +77,20 @@ final class CopyGrammar {
     return new Statement.Query(Lexer.tokens("SELECT " + items + " FROM " + table.sql()));
   }
 
-  private static CopyOptions backupOptions() {
-    return checked(new OptionList(), Format.BACKUP);
+  private static Optional<CopyOptions> backupOut(Tokens tokens) {
+    Optional<CopyOptions> options = backupFormat(tokens, "to", "stdout", "(", "format");
+    options.ifPresent(_ -> tokens.expect(")"));
+    return options;
+  }
+
+  /** Takes these words and the name of a format of backups, if they come next. */
+  private static Optional<CopyOptions> backupFormat(Tokens tokens, String... before) {
+    if (tokens.accept(ObjectArrays.concat(before, "backup"))) {
+      return Optional.of(checked(new OptionList(), Format.BACKUP));
+    }
+    return tokens.accept(ObjectArrays.concat(before, "backup_columns"))
+        ? Optional.of(checked(new OptionList(), Format.BACKUP_COLUMNS))
+        : Optional.empty();
   }
 
   private static CopyOptions clientOptions(Tokens tokens) {

@@ -9,7 +9,6 @@ import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.data.format.Json;
-import org.geoquilt.data.format.copy.CopyOptions;
 import org.geoquilt.data.format.copy.CopyWriter;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.SessionZone;
@@ -48,7 +47,7 @@ public final class QueryStatements {
 
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
     PlannedQuery query =
-        copy.options().format() == CopyOptions.Format.BACKUP && copy.wholeTable() != null
+        copy.options().isBackup() && copy.wholeTable() != null
             ? storedRows(context.table(copy.wholeTable()), context.rights())
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());

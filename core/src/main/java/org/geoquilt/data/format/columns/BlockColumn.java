@@ -2,6 +2,9 @@ package org.geoquilt.data.format.columns;
 
 import java.util.Arrays;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 
 /**
@@ -13,6 +16,33 @@ public sealed interface BlockColumn {
   int size();
 
   boolean isNull(int row);
+
+  /** Returns a column of these rows. A dictionary keeps all its entries. */
+  default BlockColumn take(int[] rows) {
+    return switch (this) {
+      case Longs(long[] values, boolean[] nulls) -> {
+        LongVector taken = new LongVector(values, nulls).take(rows);
+        yield new Longs(taken.values(), taken.nulls());
+      }
+      case Doubles(double[] values, boolean[] nulls) -> {
+        DoubleVector taken = new DoubleVector(values, nulls).take(rows);
+        yield new Doubles(taken.values(), taken.nulls());
+      }
+      case Decimals(Longs unscaled, int scale) -> new Decimals((Longs) unscaled.take(rows), scale);
+      case Points(double[] x, double[] y, int srid) ->
+          new Points(
+              new DoubleVector(x).take(rows).values(),
+              new DoubleVector(y).take(rows).values(),
+              srid);
+      case Bytes bytes -> {
+        BytesBuilder taken = new BytesBuilder(rows.length);
+        Arrays.stream(rows).forEach(row -> taken.add(isNull(row) ? null : bytes.get(row)));
+        yield taken.build();
+      }
+      case Dictionary(int[] ids, Bytes entries) ->
+          new Dictionary(RowNumbers.take(ids, rows), entries);
+    };
+  }
 
   /** Returns the vector's values. Nothing that no row shows comes with them. */
   static BlockColumn of(Type type, Vector values) {

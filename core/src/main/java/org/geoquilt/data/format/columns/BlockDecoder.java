@@ -6,7 +6,9 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.runtime.HeapGuard;
@@ -26,18 +28,56 @@ final class BlockDecoder {
   }
 
   static ColumnBlock decode(byte[] frame) {
+    return read(frame, BlockDecoder::block);
+  }
+
+  /** See {@link ColumnBlock#idsOf}. */
+  static long[] ids(byte[] frame) {
+    return read(frame, decoder -> decoder.integers(decoder.skipToIds()));
+  }
+
+  /** See {@link ColumnBlock#replaceIds}. */
+  static void replaceIds(byte[] frame, long[] ids) {
+    BlockDecoder decoder = new BlockDecoder(frame);
+    decoder.skipToIds();
+    long least = Arrays.stream(ids).min().orElse(0);
+    int width = decoder.in.putLong(least).get();
+    int at = decoder.in.position();
+    for (long id : ids) {
+      require(width == Long.BYTES || (id - least) >>> (Byte.SIZE * width) == 0, "range of ids");
+      for (int octet = 0; octet < width; octet++) {
+        frame[at++] = (byte) ((id - least) >>> (Byte.SIZE * octet));
+      }
+    }
+  }
+
+  /** Returns the number of rows. */
+  private int skipToIds() {
+    int rows = rows();
+    require(in.getInt() > 0 && in.getInt() == Type.BIGINT.oid(), "first column");
+    require(in.get() == BlockEncoder.LONGS && nulls(rows) == null, "first column");
+    return rows;
+  }
+
+  private static <T> T read(byte[] frame, Function<BlockDecoder, T> reading) {
     try {
-      return new BlockDecoder(frame).block();
+      return reading.apply(new BlockDecoder(frame));
     } catch (BufferUnderflowException _) {
       throw malformed("a block of columns ends too early");
     }
   }
 
-  private ColumnBlock block() {
+  private int rows() {
     require(in.getInt() == ColumnBlock.MAGIC && in.getInt() == in.remaining(), "header");
     int rows = in.getInt();
+    require(rows >= 0 && rows <= ColumnBlock.MAX_ROWS, "number of rows or columns");
+    return rows;
+  }
+
+  private ColumnBlock block() {
+    int rows = rows();
     int count = in.getInt();
-    require(rows >= 0 && rows <= ColumnBlock.MAX_ROWS && count >= 0, "number of rows or columns");
+    require(count >= 0, "number of rows or columns");
     HeapGuard.require(in.remaining() + MOST_GROWTH * Math.min(in.remaining(), (long) rows * count));
     List<Type> types = new ArrayList<>();
     List<BlockColumn> columns = new ArrayList<>();

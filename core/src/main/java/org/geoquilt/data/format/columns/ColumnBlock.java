@@ -79,6 +79,22 @@ public record ColumnBlock(int rows, List<Type> types, List<BlockColumn> columns)
     return BlockDecoder.decode(frame);
   }
 
+  /** Returns a frame's first column, which must be a bigint without NULLs, and reads no other. */
+  public static long[] idsOf(byte[] frame) {
+    return BlockDecoder.ids(frame);
+  }
+
+  /** Overwrites what {@link #idsOf} has returned with values that lie no further apart. */
+  public static void replaceIds(byte[] frame, long[] ids) {
+    BlockDecoder.replaceIds(frame, ids);
+  }
+
+  /** Returns a block of these rows. */
+  public ColumnBlock take(int[] wanted) {
+    return new ColumnBlock(
+        wanted.length, types, columns.stream().map(column -> column.take(wanted)).toList());
+  }
+
   /** Returns the number of rows that a frame claims to have. */
   public static int rowsOf(byte[] frame) {
     return ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).getInt(HEADER_BYTES);

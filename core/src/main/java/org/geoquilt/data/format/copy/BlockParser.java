@@ -1,5 +1,7 @@
 package org.geoquilt.data.format.copy;
 
+import java.util.Arrays;
+import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.columns.BlockColumn;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
@@ -11,6 +13,7 @@ import org.geoquilt.data.vector.DecimalVector;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
@@ -41,7 +44,9 @@ public final class BlockParser {
 
   public Vector parse(Type given, BlockColumn values) {
     row = 0;
-    if (given != type && given != Type.UNKNOWN) {
+    if (given != type && given != Type.UNKNOWN && stored) {
+      return parse(Type.UNKNOWN, printed(given, values));
+    } else if (given != type && given != Type.UNKNOWN) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "the data has type %s instead of expected %s".formatted(given.sqlName(), type.sqlName()));
@@ -60,6 +65,14 @@ public final class BlockParser {
       case BlockColumn.Bytes bytes -> bytes(given, bytes);
       case BlockColumn.Dictionary dictionary -> dictionary(given, dictionary);
     };
+  }
+
+  /** A restored view's column may have another type by now, which must then read the old text. */
+  private BlockColumn printed(Type given, BlockColumn values) {
+    Vector old = new BlockParser(new Column(column.name(), given), true).parse(given, values);
+    Object[] texts = new Object[old.size()];
+    Arrays.setAll(texts, at -> old.isNull(at) ? null : TextFormat.print(given, old.get(at)));
+    return BlockColumn.of(Type.TEXT, new ObjectVector(texts));
   }
 
   private Vector longs(BlockColumn.Longs longs) {
