@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
@@ -30,6 +31,11 @@ public final class JoinContext {
   private final UnaryOperator<SegmentScan> restriction;
   private final JoinContext wider;
 
+  /** Unless they are null, an edge and its open side, which whoever has shared it closes. */
+  private JoinEdge sharedEdge;
+
+  private LookupSource shared;
+
   public JoinContext(TaskContext context, Function<Plan, BatchSource> opener) {
     this.context = context;
     this.opener = opener;
@@ -48,6 +54,8 @@ public final class JoinContext {
     this.restricted = restricted;
     this.restriction = restriction;
     this.wider = wider;
+    sharedEdge = wider.sharedEdge;
+    shared = wider.shared;
   }
 
   /**
@@ -58,6 +66,26 @@ public final class JoinContext {
    */
   public JoinContext restricting(Scan scan, UnaryOperator<SegmentScan> restriction) {
     return new JoinContext(this, scan, restriction);
+  }
+
+  /** Returns a context that does not open an inner join's side again. It must not be restricted. */
+  public JoinContext sharing(JoinEdge edge, LookupSource opened) {
+    JoinContext sharing = restricting(null, null);
+    sharing.sharedEdge = edge;
+    sharing.shared = opened;
+    return sharing;
+  }
+
+  /** Returns null unless the edge searches that very side in the same way. */
+  @SuppressWarnings("ReferenceEquality") // Equal sides may be restricted differently.
+  LookupSource sharedSource(JoinEdge edge) {
+    return shared != null
+            && edge.side() == sharedEdge.side()
+            && edge.kind() == sharedEdge.kind()
+            && edge.strategy() == sharedEdge.strategy()
+            && edge.predicate().equals(sharedEdge.predicate())
+        ? shared
+        : null;
   }
 
   public boolean isRestricted() {

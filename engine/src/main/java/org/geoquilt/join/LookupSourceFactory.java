@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
@@ -133,13 +134,18 @@ public final class LookupSourceFactory {
                   geometries,
                   new SubjoinRows(scan, materialized, rows -> runSubjoin(rows, indexed.filter())),
                   new SubjoinClasses(indexed, scan, subjoin, task.context),
-                  candidates ->
-                      subjoin.forEach(
-                          join -> join.reduceSide(geometries, indexed.geometry(), candidates)),
+                  reduction(geometries, indexed),
                   outputs,
                   indexed.types(),
                   reserve()));
     }
+  }
+
+  /** An edge that has reduced the rows once would find no more to remove. */
+  private IntConsumer reduction(FilteredSegmentIndex geometries, JoinSide.IndexedSide indexed) {
+    List<SpatialJoinOperator> untried = new ArrayList<>(subjoin);
+    return candidates ->
+        untried.removeIf(join -> join.reduceSide(geometries, indexed.geometry(), candidates));
   }
 
   private MemoryReservation reserve() {

@@ -70,6 +70,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   }
 
   public LookupSource side() {
+    side = side == null ? task.sharedSource(plan) : side;
     side = side == null ? LookupSourceFactory.open(plan, task) : side;
     return side;
   }
@@ -148,16 +149,18 @@ public final class SpatialJoinOperator implements AutoCloseable {
   }
 
   /** Does the same for the rows of an indexed side, which a window in its subjoin reduces too. */
-  void reduceSide(FilteredSegmentIndex probes, GeometrySummary table, int candidates) {
+  boolean reduceSide(FilteredSegmentIndex probes, GeometrySummary table, int candidates) {
     if (!(plan.side() instanceof JoinSide.BroadcastSide)) {
-      reduce(probes, 0, candidates);
+      return reduce(probes, 0, candidates);
     } else if (plan.needsMatch()
         && plan.probesWith(0)
         && plan.probe().distance() == null
         && !probes.scan.segment.onlyPoints()
         && task.context.takesFastPath(candidates >= LEAST_ROWS_REDUCED)) {
       SemiJoinReduction.reduceByBoxes(probes, table, plan, side());
+      return true;
     }
+    return false;
   }
 
   /**
@@ -234,7 +237,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
   public void close() {
     remoteTasks.close();
     neighbourhoods.values().forEach(Neighbourhood::close);
-    if (side != null) {
+    if (side != null && task.sharedSource(plan) == null) {
       side.close();
     }
   }

@@ -34,6 +34,11 @@ public interface TaskContext extends OperatorContext {
     return table(id);
   }
 
+  /** Returns a key that two tasks share only if each row id of a table means the same to both. */
+  default Object lineageOf(long id) {
+    return id;
+  }
+
   /**
    * Runs a plan as tasks on the same snapshot, on whichever workers hold the ranges, and returns
    * their rows in any order. The tasks' ranges are disjoint and add up to exactly these. Each

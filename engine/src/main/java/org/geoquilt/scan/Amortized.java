@@ -77,9 +77,9 @@ public final class Amortized<V> {
       lookAgain();
       if (value == null) {
         account.builds++;
-        value = build.get();
-        if (value != null) {
-          context.memory().cache().keepPaid(segment, key, value, bytes.applyAsLong(value));
+        V built = build.get();
+        if (built != null) {
+          replace(built, bytes.applyAsLong(built));
         }
       }
     } finally {
@@ -87,6 +87,12 @@ public final class Amortized<V> {
       account.building.set(null);
       end.countDown();
     }
+  }
+
+  /** Puts a value that has been brought up to date in the place of the one that it has. */
+  public void replace(V newer, long bytes) {
+    value = newer;
+    context.memory().cache().keepPaid(segment, key, newer, bytes);
   }
 
   /** Gives up a value that has gone out of date. The next has the first price again. */

@@ -195,17 +195,8 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
 
   /** Returns the rows whose homes are in the ranges. They must not be changed or used up. */
   public RowRanges rowsAtHome(KeyRanges ranges) {
-    Supplier<RowRanges> find =
-        () -> {
-          RowRanges rows = new RowRanges();
-          for (int range = 0; range < ranges.size(); range++) {
-            rows.add(
-                segment.firstRowFrom(ranges.firstKey(range)),
-                segment.firstRowFrom(ranges.endKey(range)));
-          }
-          return rows;
-        };
-    return ranges.size() < LEAST_RANGES_TO_KEEP || segment.rows() < BlockRows.SIZE
+    Supplier<RowRanges> find = () -> RowRanges.atHome(segment, ranges);
+    return ranges.size() < LEAST_RANGES_TO_KEEP || segment.rows() < LEAST_RANGES_TO_KEEP
         ? find.get()
         : cache.value(
             segment, new InRanges(RowRanges.class, ranges), find, _ -> 2 * bytesOf(ranges));

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.Segment;
 
 /** Ascending, disjoint ranges of a segment's rows that are yet to be read. */
 public final class RowRanges {
@@ -11,6 +13,24 @@ public final class RowRanges {
   private final IntArrayList bounds = new IntArrayList();
 
   private int position;
+
+  /** Returns the rows of a segment whose homes are in some ranges. */
+  public static RowRanges atHome(Segment segment, KeyRanges homes) {
+    RowRanges rows = new RowRanges();
+    int next = 0;
+    long nextKey = Long.MIN_VALUE;
+    for (int range = 0; range < homes.size() && next < segment.rows(); range++) {
+      // A small segment has no row in most ranges, and needs no search for those.
+      if (nextKey < homes.endKey(range)) {
+        int from =
+            nextKey < homes.firstKey(range) ? segment.firstRowFrom(homes.firstKey(range)) : next;
+        next = segment.firstRowFrom(homes.endKey(range));
+        nextKey = next < segment.rows() ? segment.homeKey(next) : nextKey;
+        rows.add(from, next);
+      }
+    }
+    return rows;
+  }
 
   /** Adds rows that follow all the others. */
   public void add(int from, int to) {
@@ -48,7 +68,7 @@ public final class RowRanges {
     return kept;
   }
 
-  RowRanges intersection(RowRanges others) {
+  public RowRanges intersection(RowRanges others) {
     return minus(minus(others));
   }
 

@@ -153,19 +153,16 @@ public sealed class SegmentScan permits SecondaryScan {
     return without(others);
   }
 
-  /** Returns this scan with the rows that tombstones have deleted. */
-  public SegmentScan withDeletedRows() {
-    return withOnlyDeleted(StoredTable.ofOtherVersions(split));
-  }
-
-  /** Returns this scan with all the rows that any snapshot has. */
+  /**
+   * Returns this scan with all the rows that any snapshot has. The filter tests a policy again,
+   * whose hidden rows may have counted as deleted.
+   */
   public SegmentScan withAllVersions() {
-    return withOnlyDeleted(DeletedRows.of(segment.foreignRows()));
-  }
-
-  /** The filter tests a policy again, whose hidden rows may have counted as deleted. */
-  private SegmentScan withOnlyDeleted(DeletedRows rows) {
-    return new SegmentScan(this, ScanFilter.of(scan).forRowIdsOf(segment), rows, only);
+    return new SegmentScan(
+        this,
+        ScanFilter.of(scan).forRowIdsOf(segment),
+        DeletedRows.of(segment.foreignRows()),
+        only);
   }
 
   /** Whether the segment has a row, and that is neither deleted nor of another version. */

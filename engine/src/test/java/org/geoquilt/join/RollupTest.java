@@ -140,6 +140,41 @@ class RollupTest {
     }
   }
 
+  @Test
+  void testRollupFollowsNewAndMergedShapesWithoutAnotherBuild() {
+    worker.fastPaths = worthwhile -> worthwhile;
+    List<Geometry> areas = new ArrayList<>();
+    for (int code = 0; code < 30; code++) {
+      double left = code / 20.0 - 0.005;
+      areas.add(Geometries.factory(0).toGeometry(new Envelope(left, left + 0.01, -1, 3)));
+    }
+    int pointsInEach = POINTS / 200;
+    replaceAreas(areas.subList(0, 20));
+    for (int run = 0; run < 30; run++) {
+      assertThat(countInAreasFrom(run % 10)).isEqualTo((20L - run % 10) * pointsInEach);
+    }
+    for (int size : new int[] {21, 22, 15, 30}) {
+      replaceAreas(areas.subList(0, size));
+      worker.counts.clear();
+      assertThat(countInAreasFrom(3)).isEqualTo((size - 3L) * pointsInEach);
+      assertThat(worker.counts).containsEntry("rollup", (size - 3L) * pointsInEach);
+    }
+  }
+
+  /** The build would fail if it divided by the deleted area's code of 0. */
+  @Test
+  void testBuildComputesNothingOfDeletedShapes() {
+    delete(2, makeTwoAreas().subList(0, 1));
+    Plan pairs = joined(scan(1), new Filter(scan(2), call("<", code(0), integer(9))));
+    Plan rows = PlanBuilder.append(pairs, List.of(call("%", code(0), code(WIDTH))));
+    assertThat(
+            total(
+                rows,
+                new AggregateCall("count", List.of(2 * WIDTH), false, -1, List.of(), Type.BIGINT)))
+        .isEqualTo(POINTS);
+    assertThat(worker.counts).containsEntry("rollup", (long) POINTS);
+  }
+
   /** Each scan begins when the one before it has read a block. */
   @Test
   void testOverlappingScansLeaveMostRowsToRollups() {
@@ -241,9 +276,20 @@ class RollupTest {
         List.of(
             Geometries.factory(0).toGeometry(new Envelope(-1, 3, -1, 3)),
             Geometries.factory(0).toGeometry(new Envelope(-2, 4, -2, 4)));
+    replaceAreas(areas);
+    return areas;
+  }
+
+  /** The areas get a new segment, in which each has the same id as before. */
+  private void replaceAreas(List<Geometry> areas) {
     tables.removeLast();
     addTable(2, areas);
-    return areas;
+  }
+
+  private long countInAreasFrom(long code) {
+    return total(
+        joined(scan(1), new Filter(scan(2), call(">=", code(0), integer(code)))),
+        new AggregateCall("count", List.of(), false, -1, List.of(), Type.BIGINT));
   }
 
   private void deleteFirst(int rows) {

@@ -1,12 +1,8 @@
 package org.geoquilt.join.rollup;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -21,7 +17,6 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
@@ -52,7 +47,8 @@ final class CellBuilder {
     }
   }
 
-  private final RollupPlan plan;
+  final RollupPlan plan;
+  private final PivotShapes pivot;
   private final JoinedSegments joined;
   private final RollupReader.Joiner joiner;
   private final JoinContext local;
@@ -60,7 +56,12 @@ final class CellBuilder {
   private long pairs;
 
   CellBuilder(
-      RollupPlan plan, JoinedSegments joined, RollupReader.Joiner joiner, JoinContext task) {
+      RollupPlan plan,
+      JoinedSegments joined,
+      PivotShapes pivot,
+      RollupReader.Joiner joiner,
+      JoinContext task) {
+    this.pivot = pivot;
     this.plan = plan;
     this.joined = joined;
     this.joiner = joiner;
@@ -76,19 +77,33 @@ final class CellBuilder {
   /** Returns the rollup of some rows of one segment, or what stands for one that was given up. */
   Rollup rollup(Segment segment, RowRanges rows, int[] deleted) {
     try {
-      return new Rollup(new Cells(plan, aggregate(segment, rows, false)), deleted);
+      Cells cells = new Cells(plan, aggregate(segment, rows, false, null));
+      return new Rollup(List.of(cells), pivot.present(), deleted);
     } catch (GivenUpException given) {
       return given.verdict;
     }
   }
 
+  /** Returns the cells of some rows, deleted or not, with some shapes; null if it gives up. */
+  Cells extension(Segment segment, RowRanges rows, BitSet shapes) {
+    try {
+      return new Cells(plan, aggregate(segment, rows, true, shapes));
+    } catch (GivenUpException _) {
+      return null;
+    }
+  }
+
   /**
-   * Returns the states of some rows of one segment, with the positions of the pivot's shapes. It
+   * Returns the states of some rows of one segment, with the numbers of the pivot's shapes. It
    * fails if an expression does, which may be for a row that no query needs.
    *
    * @param evenIfDeleted whether all the rows count that the policy shows
+   * @param shapes the only ones of the pivot to join; null for all
    */
-  private Batch aggregate(Segment segment, RowRanges rows, boolean evenIfDeleted) {
+  private Batch aggregate(Segment segment, RowRanges rows, boolean evenIfDeleted, BitSet shapes) {
+    if (rows.isEmpty()) {
+      return Batch.concat(types, List.of());
+    }
     JoinedSegments.Term term =
         joined.ofCells(
             local,
@@ -98,7 +113,8 @@ final class CellBuilder {
               }
               SegmentScan some = (evenIfDeleted ? scan.withAllVersions() : scan).only(rows);
               return segment.onlyPoints() ? some : joined.scannedShapes(some, true);
-            });
+            },
+            scan -> shapes == null ? scan : pivot.only(scan, shapes));
     PartialAggregate grouping =
         new PartialAggregate(
             term.chain().plan(), PlanBuilder.positions(0, plan.keyCount()), plan.cellCalls, types);
@@ -120,7 +136,7 @@ final class CellBuilder {
         memory.resize(3 * bytes);
       }
       Batch all = Batch.concat(types, batches);
-      return plan.pivot == RollupPlan.NONE || all.size() == 0 ? all : withPositions(all, term);
+      return plan.pivot == RollupPlan.NONE || all.size() == 0 ? all : withNumbers(all);
     }
   }
 
@@ -145,29 +161,11 @@ final class CellBuilder {
     };
   }
 
-  /** Replaces the ids of the pivot's rows. A shape may be in several segments, and any will do. */
-  private Batch withPositions(Batch states, JoinedSegments.Term term) {
-    long[] ids = ((LongVector) states.column(plan.dimensions.size())).values();
-    LongSet unplaced = new LongOpenHashSet(ids);
-    Long2LongMap positions = new Long2LongOpenHashMap(unplaced.size());
-    for (SegmentScan scan : term.task().segmentScans(term.chain().edges().get(plan.pivot))) {
-      long place = joined.pivotSegments().indexOf(scan.segment);
-      LiveRows present = new LiveRows(scan);
-      for (int row = 0; row < scan.segment.rows() && !unplaced.isEmpty(); row++) {
-        long id = scan.segment.rowId(row);
-        if (unplaced.contains(id) && present.contains(row)) {
-          unplaced.remove(id);
-          positions.put(id, place << Integer.SIZE | row);
-        }
-      }
-      local.context.checkpoint();
-    }
-    if (!unplaced.isEmpty()) {
-      throw new IllegalStateException("a joined shape is in no segment");
-    }
+  /** Replaces the ids of the pivot's rows. */
+  private Batch withNumbers(Batch states) {
     List<Vector> columns = new ArrayList<>(states.columns());
-    columns.set(
-        plan.dimensions.size(), new LongVector(Arrays.stream(ids).map(positions::get).toArray()));
+    long[] ids = ((LongVector) columns.get(plan.dimensions.size())).values();
+    columns.set(plan.dimensions.size(), new LongVector(pivot.numbersOf(ids)));
     return new Batch(states.size(), columns);
   }
 
@@ -177,12 +175,11 @@ final class CellBuilder {
    */
   Cells correction(Segment segment, RowRanges restored, RowRanges removed) {
     try {
-      Batch none = Batch.concat(types, List.of());
-      Batch lost = removed.isEmpty() ? none : aggregate(segment, removed, true);
+      Batch lost = aggregate(segment, removed, true, null);
       if (lost.size() > 0 && !plan.canSubtract()) {
         return null;
       }
-      Batch gained = restored.isEmpty() ? none : aggregate(segment, restored, true);
+      Batch gained = aggregate(segment, restored, true, null);
       return new Cells(plan, Batch.concat(types, List.of(negated(lost), gained)));
     } catch (GivenUpException _) {
       return null;

@@ -39,46 +39,69 @@ final class Cells {
   /** For each slice, the scan's columns with its tuple; null if there are no dimensions. */
   final Batch tuples;
 
-  /** For each slice, its shape's position; null if there are dimensions, or there is no pivot. */
+  /** For each slice, its shape's number; null if there are dimensions, or there is no pivot. */
   final long[] shapes;
+
+  /** The first keys, which tell the slices apart. */
+  private final Batch sliceKeys;
 
   final int slices;
 
   /** The first cell of each slice, then that of each run if those are kept, and then the end. */
   private final int[] starts;
 
-  /** The shape's position if there is a pivot, then the inner keys, then the calls' states. */
+  /** The other keys, and then the calls' states. */
   private final Batch rows;
 
-  /** Takes states whose keys are the dimensions, the pivot's position and the inner keys. */
+  /**
+   * Takes states whose keys are the dimensions, the number of the pivot's shape and the inner keys.
+   */
   Cells(RollupPlan plan, Batch states) {
     int dimensions = plan.dimensions.size();
     List<Type> types = plan.cellGrouping().stateTypes();
-    int sliceKeys = dimensions > 0 || plan.pivot == RollupPlan.NONE ? dimensions : 1;
-    Batch keys = states.select(PlanBuilder.positions(0, sliceKeys));
-    RowCoder coder = new RowCoder(types.subList(0, sliceKeys));
+    int width = dimensions > 0 || plan.pivot == RollupPlan.NONE ? dimensions : 1;
+    Batch keys = states.select(PlanBuilder.positions(0, width));
+    RowCoder coder = new RowCoder(types.subList(0, width));
     int[] codes = coder.encode(keys);
     slices = states.size() == 0 ? 0 : coder.size();
     Batch distinct = coder.decode(0, slices).flat();
     int[] order = RowNumbers.range(0, slices);
-    if (sliceKeys > 0 && distinct.column(0) instanceof LongVector first) {
+    if (width > 0 && distinct.column(0) instanceof LongVector first) {
       LongArrays.quickSortIndirect(order, first.values());
     }
     int[] rank = new int[slices];
     for (int place = 0; place < slices; place++) {
       rank[order[place]] = place;
     }
-    distinct = distinct.take(order).flat();
-    tuples = dimensions == 0 ? null : asScanned(plan, distinct);
-    shapes = sliceKeys > dimensions ? ((LongVector) distinct.column(0)).values() : null;
+    sliceKeys = distinct.take(order).flat();
+    tuples = dimensions == 0 ? null : asScanned(plan, sliceKeys);
+    shapes = width > dimensions ? ((LongVector) sliceKeys.column(0)).values() : null;
     RowsByCode sorted = RowsByCode.of(RowNumbers.take(rank, codes), slices);
-    List<Type> keptTypes = types.subList(dimensions, types.size());
+    List<Type> keptTypes = types.subList(width, types.size());
     Batch kept =
-        states.select(PlanBuilder.positions(dimensions, types.size())).take(sorted.rows()).flat();
+        states.select(PlanBuilder.positions(width, types.size())).take(sorted.rows()).flat();
     IntArrayList bounds = new IntArrayList(sorted.starts());
     Batch runs = dimensions == 0 ? null : runs(plan, kept, bounds);
     starts = bounds.toIntArray();
     rows = compact(runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
+  }
+
+  /** Returns the cells of both. */
+  Cells plus(Cells other, RollupPlan plan) {
+    return new Cells(
+        plan, Batch.concat(plan.cellGrouping().stateTypes(), List.of(states(), other.states())));
+  }
+
+  private Batch states() {
+    int[] sliceOfCell = new int[size()];
+    for (int slice = 0; slice < slices; slice++) {
+      Arrays.fill(sliceOfCell, starts[slice], starts[slice + 1], slice);
+    }
+    return sliceKeys.take(sliceOfCell).beside(rows.slice(0, size()));
+  }
+
+  int size() {
+    return starts[slices];
   }
 
   private static Batch asScanned(RollupPlan plan, Batch values) {
@@ -132,12 +155,9 @@ final class Cells {
 
   /** Adds the cells of some slices, which ascend, to a table. */
   void addTo(GroupTable table, int[] wanted, boolean withShapes) {
-    Batch all =
-        shapes == null || withShapes
-            ? rows
-            : rows.select(PlanBuilder.positions(1, rows.columns().size()));
     boolean hasRuns = starts.length > slices + 1;
     int[] taken = new int[Math.min(rows.size(), CELLS_A_BATCH)];
+    long[] owners = shapes != null && withShapes ? new long[taken.length] : null;
     int count = 0;
     for (int i = 0; i < wanted.length; i++) {
       int slice = wanted[i];
@@ -150,16 +170,26 @@ final class Cells {
         i = last;
       }
       for (int cell = starts[slice], end = starts[slice + 1]; cell < end; cell++) {
+        if (owners != null) {
+          owners[count] = shapes[slice];
+        }
         taken[count++] = cell;
         if (count == taken.length) {
-          table.addStates(all.take(taken));
+          table.addStates(take(taken, owners, count));
           count = 0;
         }
       }
     }
     if (count > 0) {
-      table.addStates(all.take(Arrays.copyOf(taken, count)));
+      table.addStates(take(Arrays.copyOf(taken, count), owners, count));
     }
+  }
+
+  private Batch take(int[] cells, long[] owners, int count) {
+    return owners == null
+        ? rows.take(cells)
+        : new Batch(count, List.of(new LongVector(Arrays.copyOf(owners, count))))
+            .beside(rows.take(cells));
   }
 
   long heapBytes() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.eval.AdaptiveBatchSize;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
@@ -70,19 +69,6 @@ record JoinChain(Scan scan, List<JoinEdge> edges, Expr condition, List<Expr> col
   Plan plan() {
     return new Project(
         PlanBuilder.filter(PlanBuilder.spatialJoins(scan, edges), condition), columns);
-  }
-
-  /** Whether the time that its expressions take can hardly depend on the rows. */
-  boolean isCheap() {
-    List<Expr> all = new ArrayList<>(columns);
-    all.add(condition);
-    all.add(RollupPlan.unguardedFilter(scan));
-    for (JoinEdge edge : edges) {
-      all.add(edge.residual());
-      all.add(RollupPlan.unguardedFilter(sideOf(edge).scan()));
-      all.addAll(sideOf(edge).outputs());
-    }
-    return all.stream().noneMatch(AdaptiveBatchSize::isNeededFor);
   }
 
   /** Returns the position of the first column that an edge adds. */

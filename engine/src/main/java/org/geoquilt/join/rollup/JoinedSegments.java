@@ -1,20 +1,21 @@
 package org.geoquilt.join.rollup;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.scan.DeletedRows;
+import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.Segment;
@@ -24,13 +25,17 @@ import org.geoquilt.storage.TableSegments.Split;
  * Divides the rows that one task's {@link RollupPlan} joins into those that rollups have, and those
  * that are joined afresh.
  *
- * <p>Of an inner join's side, rollups have the <em>old</em> rows: those whose ids are no greater
- * than any in its large segments. So a load spoils no rollup. Of shapes that probe, they have the
- * <em>inner</em> ones, all of whose matches are on this worker or in its rims.
+ * <p>Rollups follow the pivot's {@linkplain PivotShapes shapes} themselves, so none of its segments
+ * matters here. Of any other inner join's side, they have the <em>old</em> rows: those whose ids
+ * are no greater than any in its large segments. So a load spoils no rollup. Of shapes that probe,
+ * they have the <em>inner</em> ones, all of whose matches are on this worker or in its rims.
  */
 final class JoinedSegments {
   /** A segment is large if it has this share of the rows of its table's largest. */
   private static final int LARGEST_TO_LARGE = 4;
+
+  /** More new shapes are joined with whole chunks, since they leave few rows untouched. */
+  private static final int MOST_PLACED_SHAPES = 1 << 10;
 
   /** Some rows to join afresh. */
   record Term(JoinChain chain, JoinContext task) {}
@@ -48,8 +53,11 @@ final class JoinedSegments {
   private record SplitKey(
       int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead) {}
 
-  /** A segment's shapes, by whether they reach beyond some keys. The sets are shared. */
-  private record Masks(BitSet inner, BitSet outer) {}
+  /**
+   * A segment's shapes, by whether they reach beyond some keys. The sets are shared. Rims grow with
+   * each new shape on the border, and keys name the digest so that this alone spoils no rollup.
+   */
+  private record Masks(BitSet inner, BitSet outer, HashCode digest) {}
 
   private record MasksKey(KeyRanges region) {}
 
@@ -61,38 +69,39 @@ final class JoinedSegments {
   /** The keys at which shapes that probe find all their matches. */
   private final KeyRanges region;
 
-  /**
-   * The edge whose deleted rows the cells have too, so that a deletion spoils no rollup. It is the
-   * pivot, unless a slow expression could tell by a timeout what those rows were.
-   */
-  private final int withDeletedRows;
+  /** The digests of the masks of the bridge's large segments. */
+  private final List<HashCode> bridgeMasks = new ArrayList<>();
 
   JoinedSegments(RollupPlan plan, JoinContext task) {
     this.plan = plan;
     this.task = task;
-    withDeletedRows = plan.cellRows.isCheap() ? plan.pivot : RollupPlan.NONE;
+
     KeyRanges held = KeyRanges.ALL;
     for (JoinEdge edge : plan.chain.edges()) {
       int position = sides.size();
-      Side side = sideOf(edge, position == plan.bridge);
+      Side side =
+          position == plan.pivot
+              ? new Side(task.tableOf(edge), Long.MAX_VALUE, List.of(), false)
+              : sideOf(edge, position == plan.bridge);
       sides.add(side);
       held = edge.readsRims() ? held.intersection(side.table.view.held()) : held;
       for (Split split : side.splits) {
-        // Each task looks whether the pivot's rows are live.
-        DeletedRows dead =
-            position == withDeletedRows
-                ? StoredTable.ofOtherVersions(split)
-                : side.table.deleted(split);
+
         keys.add(
             new SplitKey(
                 position,
                 task.context.memory().cache().identity(split.segment()),
                 split.ranges(),
                 Math.min(side.greatestId, split.segment().greatestRowId()),
-                dead.fingerprint()));
+                side.table.deleted(split).fingerprint()));
       }
     }
     region = held;
+    if (plan.bridge != RollupPlan.NONE) {
+      Side bridge = sides.get(plan.bridge);
+      bridge.splits.forEach(
+          split -> bridgeMasks.add(masks(bridge.table, split.segment(), region).digest));
+    }
   }
 
   private Side sideOf(JoinEdge edge, boolean isBridge) {
@@ -127,19 +136,44 @@ final class JoinedSegments {
    *     every point that it matches, so the chunks that stay in a move may keep their rollups
    */
   List<Object> keyFor(KeyRanges probed) {
-    List<Object> key = new ArrayList<>(List.of(region));
+    List<Object> key = new ArrayList<>(bridgeMasks);
     for (SplitKey each : keys) {
-      KeyRanges near = each.edge == plan.pivot ? each.keys : each.keys.intersection(probed);
-      if (!near.isEmpty() || each.edge == plan.pivot) {
+      KeyRanges near = each.keys.intersection(probed);
+      if (!near.isEmpty()) {
         key.add(new SplitKey(each.edge, each.segment, near, each.greatestId, each.dead));
       }
     }
     return key;
   }
 
-  /** Returns the segments of the pivot. A shape's position has its place here, and then its row. */
-  List<Segment> pivotSegments() {
-    return Lists.transform(sides.get(plan.pivot).splits, Split::segment);
+  /** Returns the same for all the inner shapes of a scanned segment. */
+  List<Object> keyFor(SegmentScan scan) {
+    HashCode inner = masks(scan.table, scan.segment, keysOfInner(scan)).digest;
+    // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
+    return List.of(keyFor(KeyRanges.ALL), inner, task.context.ranges(), scan.ranges);
+  }
+
+  /** Returns the keys outside which no scanned point is joined to these shapes of the pivot. */
+  KeyRanges reachOf(BitSet shapes, PivotShapes pivot) {
+    if (shapes.cardinality() > MOST_PLACED_SHAPES) {
+      return KeyRanges.ALL;
+    }
+    List<Cell> cells = new ArrayList<>();
+    for (Box box : pivot.boxesOf(shapes)) {
+      cells.addAll(Cell.covering(plan.bridge == RollupPlan.NONE ? box : bridgedFrom(box), 2));
+    }
+    return KeyRanges.of(cells);
+  }
+
+  /** Returns a box around all the bridge's shapes that may meet one. */
+  private Box bridgedFrom(Box box) {
+    Box[] around = {Box.EMPTY};
+    for (Split split : sides.get(plan.bridge).splits) {
+      task.context.checkpoint();
+      SegmentIndex.of(split.segment())
+          .search(split.segment(), box::intersects, (_, own) -> around[0] = around[0].union(own));
+    }
+    return around[0];
   }
 
   /**
@@ -147,7 +181,11 @@ final class JoinedSegments {
    * another of the worker's segments too is not inner, or it could be counted in each.
    */
   SegmentScan scannedShapes(SegmentScan scan, boolean inner) {
-    return shapes(scan, scan.isAllOfItsPart ? region : region.intersection(scan.ranges), inner);
+    return shapes(scan, keysOfInner(scan), inner);
+  }
+
+  private KeyRanges keysOfInner(SegmentScan scan) {
+    return scan.isAllOfItsPart ? region : region.intersection(scan.ranges);
   }
 
   private SegmentScan shapes(SegmentScan scan, KeyRanges keys, boolean inner) {
@@ -167,7 +205,7 @@ final class JoinedSegments {
               row = inner.nextClearBit(row + 1)) {
             (segment.form(row) == SpatialForm.PLACELESS ? inner : outer).set(row);
           }
-          return new Masks(inner, outer);
+          return new Masks(inner, outer, Hashing.sha256().hashBytes(outer.toByteArray()));
         };
     return task.context
         .memory()
@@ -192,8 +230,10 @@ final class JoinedSegments {
    *
    * @param local a context that asks no other worker
    * @param driver restricts the chain's scan
+   * @param ofPivot restricts the pivot's
    */
-  Term ofCells(JoinContext local, UnaryOperator<SegmentScan> driver) {
+  Term ofCells(
+      JoinContext local, UnaryOperator<SegmentScan> driver, UnaryOperator<SegmentScan> ofPivot) {
     JoinChain chain = plan.cellRows;
     JoinContext restricted = local.restricting(chain.scan(), driver);
     for (int edge = 0; edge < sides.size(); edge++) {
@@ -202,8 +242,8 @@ final class JoinedSegments {
         chain = chain.withEdge(edge, JoinChain.withRowIds(chain.edges().get(edge), "<=", id));
       }
       Scan scan = JoinChain.sideOf(chain.edges().get(edge)).scan();
-      if (edge == withDeletedRows) {
-        restricted = restricted.restricting(scan, SegmentScan::withDeletedRows);
+      if (edge == plan.pivot) {
+        restricted = restricted.restricting(scan, ofPivot);
       } else if (edge == plan.bridge) {
         restricted = restricted.restricting(scan, each -> ofBridge(each, true));
       }
@@ -242,19 +282,9 @@ final class JoinedSegments {
 
   /** Restricts the side of an edge of the flat chain, in a chain that has the original's form. */
   private JoinChain withRowIds(JoinChain chain, int edge, String comparison) {
-    long id = sides.get(edge).greatestId;
-    boolean isAfterBridge = plan.bridge != RollupPlan.NONE && edge > plan.bridge;
-    int position = isAfterBridge ? edge - 1 : edge;
-    JoinEdge outer = chain.edges().get(position);
-    if (!isAfterBridge || edge != plan.pivot) {
-      return chain.withEdge(position, JoinChain.withRowIds(outer, comparison, id));
-    }
-    JoinEdge nested = JoinChain.withRowIds(plan.pivotEdge(), comparison, id);
-    // A subjoin that the gateway has run beforehand has all the pivot's rows.
-    JoinSide bridge =
-        JoinChain.sideOf(outer)
-            .withEdges(List.of(nested))
-            .withMaterialized(JoinSide.MaterializedSubjoin.NONE);
-    return chain.withEdge(position, outer.withSide(bridge));
+    int position = plan.bridge != RollupPlan.NONE && edge > plan.bridge ? edge - 1 : edge;
+    return chain.withEdge(
+        position,
+        JoinChain.withRowIds(chain.edges().get(position), comparison, sides.get(edge).greatestId));
   }
 }

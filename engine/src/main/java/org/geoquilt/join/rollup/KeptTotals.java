@@ -19,10 +19,6 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.JoinContext;
-import org.geoquilt.join.LookupSourceFactory;
-import org.geoquilt.join.probe.FilteredSegmentIndex;
-import org.geoquilt.join.probe.LookupSource;
-import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.aggregate.GroupTable;
 import org.geoquilt.operator.aggregate.GroupingSpec;
 import org.geoquilt.operator.aggregate.WeightedRows;
@@ -30,8 +26,6 @@ import org.geoquilt.operator.hashjoin.CandidatePairs;
 import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.scan.LiveRows;
-import org.geoquilt.storage.Segment;
 
 /**
  * Makes a grouping's rows from cells. It merges the slices that the query's filters want, joins
@@ -45,12 +39,12 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
   record Selection(Cells cells, int[] slices) {}
 
   private final RollupPlan plan;
-  private final JoinedSegments joined;
+  private final PivotShapes pivot;
   private final JoinContext task;
   private final Iterator<List<Selection>> chunks;
   private final MemoryReservation memory;
 
-  /** Whether the merged rows begin with the position of a shape. */
+  /** Whether the merged rows begin with the number of a shape. */
   private final boolean hasShapes;
 
   private final GroupingSpec merged;
@@ -62,16 +56,10 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
   private final Map<Integer, Evaluator> outerColumns = new HashMap<>();
   private final BitSet outerCalls;
 
-  /** These are null until the pivot is needed. Its indexes are by their places in positions. */
-  private LookupSource pivot;
-
-  private SideIndex[] indexes;
-
-  /** Each chunk comes with its correction, if it has one. */
-  KeptTotals(
-      RollupPlan plan, JoinedSegments joined, List<List<Selection>> chunks, JoinContext task) {
+  /** Each chunk comes with its layers and its correction. */
+  KeptTotals(RollupPlan plan, PivotShapes pivot, List<List<Selection>> chunks, JoinContext task) {
     this.plan = plan;
-    this.joined = joined;
+    this.pivot = pivot;
     this.task = task;
     this.chunks = chunks.iterator();
     memory = task.context.memory().reserve("an aggregation");
@@ -95,17 +83,14 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
       return endOfData();
     }
     GroupTable table = new GroupTable(merged, false, () -> {});
-    boolean isCorrected = false;
+
     do {
-      List<Selection> chunk = chunks.next();
-      isCorrected |= chunk.size() > 1;
-      for (Selection each : chunk) {
+      for (Selection each : chunks.next()) {
         task.context.checkpoint();
         each.cells.addTo(table, slicesOf(each), hasShapes);
       }
     } while (chunks.hasNext() && table.size() < MOST_GROUPS && memory.tryResize(table.peakBytes()));
-    Batch states = table.states(0, table.size());
-    return rowsOf(isCorrected ? withEmptySumsNull(states) : states);
+    return rowsOf(withEmptySumsNull(table.states(0, table.size())));
   }
 
   private int[] slicesOf(Selection selection) {
@@ -117,30 +102,11 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
     }
     int[] slices = new int[shapes.length];
     int count = 0;
-    for (int slice = 0; slice < shapes.length; ) {
-      long place = shapes[slice] >>> Integer.SIZE;
-      LiveRows live = liveRowsAt(shapes[slice]);
-      for (; slice < shapes.length && shapes[slice] >>> Integer.SIZE == place; slice++) {
-        slices[count] = slice;
-        count += live.bit((int) shapes[slice]);
-      }
+    for (int slice = 0; slice < shapes.length; slice++) {
+      slices[count] = slice;
+      count += pivot.wanted.get((int) shapes[slice]) ? 1 : 0;
     }
     return Arrays.copyOf(slices, count);
-  }
-
-  private LiveRows liveRowsAt(long position) {
-    if (pivot == null) {
-      pivot = LookupSourceFactory.open(plan.pivotEdge(), task);
-      List<Segment> segments = joined.pivotSegments();
-      indexes = new SideIndex[segments.size()];
-      for (SideIndex index : pivot.indexes()) {
-        int place = segments.indexOf(index.scan().segment);
-        if (place >= 0) {
-          indexes[place] = index;
-        }
-      }
-    }
-    return ((FilteredSegmentIndex) indexes[(int) (position >>> Integer.SIZE)].geometries()).live;
   }
 
   /** A correction may have taken away all the values of a sum. */
@@ -165,8 +131,7 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
     int size = 0;
     long pairs = 0;
     for (int row = 0; row < counts.length; row++) {
-      if (counts[row] > 0
-          && (shapes == null || liveRowsAt(shapes[row]).contains((int) shapes[row]))) {
+      if (counts[row] > 0 && (shapes == null || pivot.wanted.get((int) shapes[row]))) {
         kept[size++] = row;
         pairs += counts[row];
       }
@@ -179,17 +144,21 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
     } else if (!plan.expandsPivot()) {
       return Iterators.singletonIterator(rows(states, wanted, null));
     }
-    int[] places = Arrays.stream(wanted).map(row -> (int) (shapes[row] >>> Integer.SIZE)).toArray();
-    RowsByCode byPlace = RowsByCode.of(places, indexes.length);
+    int[] places = Arrays.stream(wanted).map(row -> pivot.indexOf((int) shapes[row])).toArray();
+    RowsByCode byPlace = RowsByCode.of(places, pivot.indexes.size());
     Iterator<Iterator<CandidatePairs>> expansions =
         Iterators.transform(
-            IntStream.range(0, indexes.length).iterator(),
+            IntStream.range(0, pivot.indexes.size()).iterator(),
             place -> {
               int[] left = RowNumbers.take(wanted, byPlace.rowsOf(place));
               return left.length == 0
                   ? Collections.emptyIterator()
-                  : indexes[place].expand(
-                      left, Arrays.stream(left).map(row -> (int) shapes[row]).toArray());
+                  : pivot
+                      .indexes
+                      .get(place)
+                      .expand(
+                          left,
+                          Arrays.stream(left).map(row -> pivot.rowOf((int) shapes[row])).toArray());
             });
     return Iterators.transform(Iterators.concat(expansions), found -> rows(states, found));
   }
@@ -231,8 +200,5 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
   @Override
   public void close() {
     memory.close();
-    if (pivot != null) {
-      pivot.close();
-    }
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.JoinContext;
+import org.geoquilt.join.LookupSourceFactory;
+import org.geoquilt.join.probe.LookupSource;
+import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.WeightedRows;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -68,6 +72,12 @@ public final class RollupReader implements AutoCloseable {
 
   private static final int PIECES_A_CHUNK = 8;
 
+  /** Each task filters all the pivot's shapes, so those must be few beside the scanned rows. */
+  private static final int SHAPES_A_ROW = 4;
+
+  private static final int MOST_SHAPES = 1 << 22;
+  private static final long BYTES_A_CHUNK = 192;
+
   /** Runs the joins below a grouping, without rollups. */
   public interface Joiner {
     WeightedRows.Source open(PartialAggregate grouping, JoinContext task);
@@ -80,9 +90,16 @@ public final class RollupReader implements AutoCloseable {
    * All that a chunk's rollup depends on, besides its segment.
    *
    * @param rows the bounds of the chunk's ranges of rows
-   * @param generation grows with the number of those that are deleted
+   * @param numbers stands for the {@link ShapeNumbers}
+   * @param generation grows with the number of rows that are deleted
    */
-  private record Key(HashCode plan, IntList rows, List<Object> joined, int generation) {}
+  private record Key(
+      HashCode plan, IntList rows, Object numbers, List<Object> joined, int generation) {}
+
+  /** Some rows of a segment, and the keys at which they may have matches. None is changed. */
+  private record Chunk(RowRanges rows, IntList bounds, KeyRanges keys) {}
+
+  private record ChunksKey(IntList bounds, int size) {}
 
   /** Names the place of a chunk's latest {@link Key}, among the rollups of some tables. */
   private record Latest(HashCode plan, IntList rows, List<Long> tables, KeyRanges ranges) {}
@@ -92,6 +109,16 @@ public final class RollupReader implements AutoCloseable {
   private final RollupPlan plan;
   private final PlanHistory history;
   private final JoinedSegments joined;
+
+  /** Null if there is no pivot. */
+  private final LookupSource pivotSide;
+
+  /** It is null if the pivot's filter has failed, which may be for a row that no query needs. */
+  private PivotShapes pivot;
+
+  /** By some new shapes, the keys of the points that they may be joined to. */
+  private final IdentityHashMap<BitSet, KeyRanges> reaches = new IdentityHashMap<>(2);
+
   private final Supplier<CellBuilder> builder;
   private final Evaluator liftedFilter;
 
@@ -104,18 +131,22 @@ public final class RollupReader implements AutoCloseable {
   private final Map<Segment, RowRanges> keptRows = new HashMap<>();
 
   private final Map<Segment, NavigableMap<Integer, Amortized<Rollup>>> accounts = new HashMap<>();
+  private boolean isScanning;
   private int builtRows;
   private KeptTotals totals;
 
-  private RollupReader(RollupPlan plan, PlanHistory history, JoinContext task, Joiner joiner) {
-    this.plan = plan;
-    this.history = history;
-    this.task = task;
-    context = task.context;
-    joined = new JoinedSegments(plan, task);
-    builder = Suppliers.memoize(() -> new CellBuilder(plan, joined, joiner, task));
+  private RollupReader(PlanHistory.Choice choice, JoinContext whole, Joiner joiner) {
+    plan = choice.plan();
+    history = choice.history();
+    context = whole.context;
+    joined = new JoinedSegments(plan, whole);
+    builder = Suppliers.memoize(() -> new CellBuilder(plan, joined, pivot, joiner, whole));
     liftedFilter = plan.dimensions.isEmpty() ? null : ExpressionCompiler.compile(plan.liftedFilter);
     chunkRows = context.takesFastPath(false) ? BlockRows.SIZE : CHUNK_ROWS;
+    pivotSide =
+        plan.pivot == RollupPlan.NONE ? null : LookupSourceFactory.open(plan.pivotEdge(), whole);
+    // The rest is joined to the same shapes, whose filter and subjoin so run only once.
+    task = pivotSide == null ? whole : whole.sharing(plan.pivotEdge(), pivotSide);
   }
 
   /** Returns null if no rollup can serve these rows, which are some of the grouping's input. */
@@ -141,10 +172,28 @@ public final class RollupReader implements AutoCloseable {
     if (choice == null) {
       return null;
     }
-    RollupReader reader = new RollupReader(choice.plan(), choice.history(), task, joiner);
-    scans.forEach(reader::read);
-    choice.history().scanning.addAndGet(reader.accounts.isEmpty() ? 0 : 1);
-    return reader;
+    RollupReader reader = new RollupReader(choice, task, joiner);
+    try {
+      reader.read(scans, largest);
+      return reader;
+    } catch (RuntimeException failure) {
+      reader.close();
+      throw failure;
+    }
+  }
+
+  private void read(List<SegmentScan> scans, Segment largest) {
+    List<SideIndex> shapes = pivotSide == null ? List.of() : pivotSide.indexes();
+    long shapeCount = shapes.stream().mapToLong(index -> index.scan().segment.rows()).sum();
+    if (shapeCount <= MOST_SHAPES
+        && context.takesFastPath(shapeCount <= (long) SHAPES_A_ROW * largest.rows())) {
+      pivot = unlessItFails(() -> new PivotShapes(plan, shapes, largest, task));
+    }
+    if (pivot != null) {
+      scans.forEach(this::read);
+    }
+    isScanning = !accounts.isEmpty();
+    history.scanning.addAndGet(isScanning ? 1 : 0);
   }
 
   private static boolean suits(
@@ -162,16 +211,7 @@ public final class RollupReader implements AutoCloseable {
     if (!segment.onlyPoints()) {
       RowRanges all = new RowRanges();
       all.add(0, segment.rows());
-      // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
-      Rollup _ =
-          read(
-              scan,
-              all,
-              List.of(
-                  joined.keyFor(KeyRanges.ALL),
-                  context.ranges(),
-                  scan.ranges,
-                  scan.isAllOfItsPart));
+      Rollup _ = read(scan, new Chunk(all, all.bounds(), KeyRanges.ALL), joined.keyFor(scan));
       return;
     }
     readChunks(scan, scan.atHomeUnfiltered(context.ranges()), chunkRows);
@@ -179,30 +219,52 @@ public final class RollupReader implements AutoCloseable {
 
   /** A chunk of points under very many shapes is read in smaller ones. */
   private void readChunks(SegmentScan scan, RowRanges all, int size) {
+    List<Chunk> parts =
+        context
+            .memory()
+            .cache()
+            .value(
+                scan.segment,
+                new ChunksKey(all.bounds(), size),
+                () -> divide(scan.segment, all, size),
+                made -> BYTES_A_CHUNK * made.size() + 4L * Integer.BYTES * all.bounds().size());
+    for (Chunk chunk : parts) {
+      Rollup rollup = read(scan, chunk, joined.keyFor(chunk.keys));
+      if (Rollup.TOO_SLOW.equals(rollup) && size == chunkRows) {
+        readChunks(scan, chunk.rows, size / PIECES_A_CHUNK);
+      }
+    }
+  }
+
+  private static List<Chunk> divide(Segment segment, RowRanges all, int size) {
+    List<Chunk> parts = new ArrayList<>();
     BitSet some = all.groups(size);
     for (int chunk = some.nextSetBit(0); chunk >= 0; chunk = some.nextSetBit(chunk + 1)) {
       BitSet only = new BitSet();
       only.set(chunk);
       RowRanges rows = all.within(only, size);
       KeyRanges keys =
-          KeyRanges.of(
-              scan.segment.homeKey(rows.first()), scan.segment.homeKey(rows.end() - 1) + 1);
-      Rollup rollup = read(scan, rows, joined.keyFor(keys));
-      if (Rollup.TOO_SLOW.equals(rollup) && size == chunkRows) {
-        readChunks(scan, rows, size / PIECES_A_CHUNK);
-      }
+          KeyRanges.of(segment.homeKey(rows.first()), segment.homeKey(rows.end() - 1) + 1);
+      parts.add(new Chunk(rows, rows.bounds(), keys));
     }
+    return parts;
   }
 
   /** Returns what the cache has for the rows, which may be null. */
-  private Rollup read(SegmentScan scan, RowRanges rows, List<Object> joinedKey) {
+  private Rollup read(SegmentScan scan, Chunk chunk, List<Object> joinedKey) {
     Segment segment = scan.segment;
+    RowRanges rows = chunk.rows;
     if (scan.trulyDeleted.countIn(rows.first(), rows.end()) > (rows.end() - rows.first()) / 2) {
       return null;
     }
     int[] deleted = scan.trulyDeleted.among(rows);
     Key key =
-        new Key(plan.digest, rows.bounds(), joinedKey, deleted.length / Rollup.DELETIONS_A_ROLLUP);
+        new Key(
+            plan.digest,
+            chunk.bounds,
+            pivot.token(),
+            joinedKey,
+            deleted.length / Rollup.DELETIONS_A_ROLLUP);
     Amortized<Rollup> account = new Amortized<>(context, segment, key, Rollup.class);
     if (account.get() == null) {
       int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
@@ -211,7 +273,7 @@ public final class RollupReader implements AutoCloseable {
       boolean paysByRows = plan.keepsFilter && segment.onlyPoints();
       int price = paysByRows ? search : PASSES_A_BUILD * pass;
       int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
-      if (builtRows + (builtRows == 0 ? 0 : builder.get().pairs()) < MOST_WORK_A_TASK) {
+      if (mayBuild()) {
         account.pay(work, price, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
       } else {
         account.charge(work);
@@ -221,8 +283,8 @@ public final class RollupReader implements AutoCloseable {
     Rollup rollup = account.get();
     if (rollup == null) {
       accounts.computeIfAbsent(segment, _ -> new TreeMap<>()).put(rows.first(), account);
-    } else if (rollup.hasCells()) {
-      List<Cells> cells = unlessItFails(() -> rollup.with(deleted, segment, builder));
+    } else if (rollup.hasCells() && (mayBuild() || pivot.areAllAmong(rollup.known))) {
+      List<Cells> cells = unlessItFails(() -> cellsOf(account, scan, chunk, deleted));
       List<KeptTotals.Selection> selected =
           cells == null ? null : unlessItFails(() -> select(cells));
       if (cells == null) {
@@ -234,6 +296,34 @@ public final class RollupReader implements AutoCloseable {
       }
     }
     return rollup;
+  }
+
+  private boolean mayBuild() {
+    return builtRows == 0 || builtRows + builder.get().pairs() < MOST_WORK_A_TASK;
+  }
+
+  /** Returns cells that are true of the task's snapshot, or null if the rollup cannot give them. */
+  private List<Cells> cellsOf(
+      Amortized<Rollup> account, SegmentScan scan, Chunk chunk, int[] deleted) {
+    Rollup rollup = account.get();
+    if (!pivot.areAllAmong(rollup.known)) {
+      RowRanges near = rowsNear(pivot.toAddTo(rollup.known), scan, chunk);
+      builtRows += near.rows();
+      rollup = rollup.extended(scan.segment, near, pivot, builder.get());
+      if (rollup == null) {
+        return null;
+      }
+      account.replace(rollup, rollup.heapBytes());
+    }
+    return rollup.with(deleted, scan.segment, pivot, builder);
+  }
+
+  private RowRanges rowsNear(BitSet shapes, SegmentScan scan, Chunk chunk) {
+    if (!scan.segment.onlyPoints()) {
+      return chunk.rows;
+    }
+    KeyRanges reach = reaches.computeIfAbsent(shapes, _ -> joined.reachOf(shapes, pivot));
+    return chunk.rows.intersection(RowRanges.atHome(scan.segment, reach.intersection(chunk.keys)));
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */
@@ -293,7 +383,7 @@ public final class RollupReader implements AutoCloseable {
     if (chunks.isEmpty()) {
       return Collections.emptyIterator();
     }
-    totals = new KeptTotals(plan, joined, chunks, task);
+    totals = new KeptTotals(plan, pivot, chunks, task);
     return Iterators.concat(totals);
   }
 
@@ -338,8 +428,11 @@ public final class RollupReader implements AutoCloseable {
 
   @Override
   public void close() {
-    history.scanning.addAndGet(accounts.isEmpty() ? 0 : -1);
-    accounts.clear();
+    history.scanning.addAndGet(isScanning ? -1 : 0);
+    isScanning = false;
+    if (pivotSide != null) {
+      pivotSide.close();
+    }
     if (totals != null) {
       totals.close();
     }

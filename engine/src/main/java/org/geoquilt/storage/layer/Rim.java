@@ -80,7 +80,7 @@ public record Rim(RimLayer base, RimLayer recent, RimLayer added, long oldest, l
     return base.keys().intersects(some) || added.keys().intersects(some);
   }
 
-  /** Returns the rim at a later version, up to which no change has touched its keys. */
+  /** Returns the rim at another version. No change between the two has touched its keys. */
   public Rim unchangedAt(long version) {
     return new Rim(base, recent, added, oldest, version);
   }

@@ -95,7 +95,7 @@ public final class RimCache {
               _ ->
                   new TableRim(
                       log,
-                      store.layers(),
+                      after -> store.layers().changesAfter(log.storage(), after),
                       store.spools().scratch(),
                       source,
                       () -> MOST_BYTES - bytes()))

@@ -21,7 +21,7 @@ import org.geoquilt.storage.layer.Rim;
 import org.geoquilt.tiling.ReplicaSet;
 
 /** Gets the rows of a {@link Rim} from the neighbours that hold its keys, from all at once. */
-final class RimSource {
+final class RimSource implements TableRim.Source {
   private static final long MOST_BYTES_OF_A_COPY = 24 << 20;
 
   /** A call is looked at this often, and is given up if its peer has fallen silent. */
@@ -41,15 +41,15 @@ final class RimSource {
     node = dispatcher.node();
   }
 
-  /** Returns those who hold any of the keys, each with its share. This worker is not among them. */
-  List<ReplicaSet> neighbours(KeyRanges keys) {
+  @Override
+  public List<ReplicaSet> neighbours(KeyRanges keys) {
     return directory.layout().replicaSets(keys).stream()
         .filter(set -> !set.replicas().contains(node))
         .toList();
   }
 
-  /** Returns the changes after a version at those of the keys whose holders have answered. */
-  List<Rim.Copy> changes(ChangeLog log, long after, KeyRanges keys, long mostBytes) {
+  @Override
+  public List<Rim.Copy> changes(ChangeLog log, long after, KeyRanges keys, long mostBytes) {
     List<CompletableFuture<Optional<Rim.Copy>>> copies =
         neighbours(keys).stream()
             .map(
@@ -62,7 +62,8 @@ final class RimSource {
   }
 
   /** Asks one mirror after another, since one may be dead or may lack the latest load. */
-  Optional<Rim.Copy> copy(
+  @Override
+  public Optional<Rim.Copy> copy(
       List<String> replicas, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
     long room = Math.min(mostBytes, MOST_BYTES_OF_A_COPY);
     List<String> mirrors = new ArrayList<>(replicas);

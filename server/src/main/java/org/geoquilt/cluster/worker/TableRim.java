@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.geometry.KeyRanges;
@@ -40,10 +41,26 @@ final class TableRim {
   /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
   private static final Duration REST = Duration.ofSeconds(30);
 
+  /** The workers that hold other keys. */
+  interface Source {
+    /** Returns those who hold any of the keys, each with its share. */
+    List<ReplicaSet> neighbours(KeyRanges keys);
+
+    /** Returns the changes after a version at those of the keys whose holders have answered. */
+    List<Rim.Copy> changes(ChangeLog log, long after, KeyRanges keys, long mostBytes);
+
+    /** Returns the same from any of some mirrors, unless all fail or have more bytes. */
+    Optional<Rim.Copy> copy(
+        List<String> replicas, ChangeLog log, long after, KeyRanges keys, long mostBytes);
+  }
+
   private final long storage;
-  private final LayerStore layers;
+
+  /** Gives the changes after a version that the worker knows, as {@link LayerStore} does. */
+  private final LongFunction<List<Change>> changesAfter;
+
   private final Volume scratch;
-  private final RimSource source;
+  private final Source source;
 
   /** How many more bytes the rims of all tables may take. */
   private final LongSupplier room;
@@ -67,9 +84,14 @@ final class TableRim {
   /** The copies as the last task saw them. Until a change adds a row, the next sees the same. */
   private record View(List<Object> of, TableSegments copies) {}
 
-  TableRim(ChangeLog log, LayerStore layers, Volume scratch, RimSource source, LongSupplier room) {
+  TableRim(
+      ChangeLog log,
+      LongFunction<List<Change>> changesAfter,
+      Volume scratch,
+      Source source,
+      LongSupplier room) {
     storage = log.storage();
-    this.layers = layers;
+    this.changesAfter = changesAfter;
     this.scratch = scratch;
     this.source = source;
     this.room = room;
@@ -96,7 +118,7 @@ final class TableRim {
   private KeyRanges changedKeys(Rim known, long version) {
     return version <= known.checked()
         ? KeyRanges.NONE
-        : known.changedKeys(layers.changesAfter(storage, known.checked()), version);
+        : known.changedKeys(changesAfter.apply(known.checked()), version);
   }
 
   /** Returns the copies that are true of a log, at the keys that the worker does not hold. */
@@ -210,7 +232,7 @@ final class TableRim {
                 : known.compacted(new RimLayer.Merger(newestLog(), scratch)));
     // The worker may soon forget the changes that it has heard of.
     Rim known = rim.get();
-    for (Change change : layers.changesAfter(storage, known.checked())) {
+    for (Change change : changesAfter.apply(known.checked())) {
       if (change.previous() != known.checked() || known.hasAnyOf(change.footprint())) {
         break;
       }
@@ -247,13 +269,11 @@ final class TableRim {
     update(
         known -> {
           ChangeLog newest = newestLog();
-          Rim old = advanced(known, newest);
-          Rim added = advanced(copied, newest);
-          // The old keys may have been checked against changes that no task has named yet.
-          KeyRanges changed = changedKeys(added, old.checked());
-          return old.plus(
-              added.without(changed).unchangedAt(old.checked()),
-              new RimLayer.Merger(newest, scratch));
+          // The old keys may have been checked against changes that no task has named yet. None
+          // of those has touched them, so they are just as true of the earlier version.
+          return advanced(known, newest)
+              .unchangedAt(newest.version())
+              .plus(advanced(copied, newest), new RimLayer.Merger(newest, scratch));
         });
   }
 

@@ -124,6 +124,12 @@ final class WorkerScope extends QueryScope {
   }
 
   @Override
+  public Object lineageOf(long id) {
+    ChangeLog log = decodedTable(id).log();
+    return List.of(id, log.storage(), log.timeline(), log.floor(), log.addedColumns());
+  }
+
+  @Override
   public Optional<Spools> spools() {
     return Optional.of(refs.spools()).filter(_ -> keepsSpools);
   }
