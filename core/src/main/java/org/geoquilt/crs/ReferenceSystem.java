@@ -1,5 +1,6 @@
 package org.geoquilt.crs;
 
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,11 +67,15 @@ public final class ReferenceSystem {
     return CrsTables.referenceSystem(srid);
   }
 
-  /** From a code such as {@code EPSG:4326}, or from a PROJ string. */
+  /** From a code such as {@code EPSG:4326} or {@code OGC:CRS84}, its URN or URL, or from a PROJ string. */
   public static ReferenceSystem of(String definition) {
     Matcher code = CODE.matcher(definition);
     if (code.matches()) {
       return of(Integer.parseInt(code.group(1)));
+    }
+    OptionalInt spelled = SystemCodes.sridOf(definition.strip());
+    if (spelled.isPresent() && !definition.contains("=")) {
+      return of(spelled.getAsInt());
     }
     return CrsTables.sridListedAs(definition.strip())
         .map(ReferenceSystem::of)

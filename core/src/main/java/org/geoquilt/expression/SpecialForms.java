@@ -43,7 +43,7 @@ final class SpecialForms {
           Map.entry("in", operands -> withFirstOnce(operands, SpecialForms::in)),
           Map.entry("array", SpecialForms::array),
           Map.entry(
-              "pg_typeof", values -> new Expr.Constant(values.getFirst().type().sqlName(), TEXT)));
+              "pg_typeof", values -> new Expr.Constant(values.getFirst().type().shown().sqlName(), TEXT)));
 
   private SpecialForms() {}
 

@@ -1,5 +1,6 @@
 package org.geoquilt.expression;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -9,7 +10,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * Calls on an {@code int2vector}. It is given to the functions of a {@code smallint[]}, and the
+ * Calls on an {@code int2vector} or {@code oidvector}. It is given to the functions of an ordinary array, and the
  * positions that they take and return are shifted.
  */
 public final class ZeroBasedArrays {
@@ -48,14 +49,13 @@ public final class ZeroBasedArrays {
 
   private static Expr shifted(
       String name, List<Expr> given, BiFunction<String, List<Expr>, Expr> ordinary) {
-    boolean readsVector =
-        COMPARISONS.contains(name)
-            && given.stream().anyMatch(each -> each.type() == Type.INT2VECTOR);
+    Optional<Type> compared =
+        given.stream().map(Expr::type).filter(Type::isVector).findAny().filter(_ -> COMPARISONS.contains(name));
     List<Expr> arguments = new ArrayList<>();
     for (Expr argument : given) {
-      if (argument.type() == Type.INT2VECTOR || (readsVector && argument.type() == Type.UNKNOWN)) {
-        arguments.add(
-            Expressions.coerce(Expressions.coerce(argument, Type.INT2VECTOR), Type.SMALLINT_ARRAY));
+      Type type = argument.type() == Type.UNKNOWN ? compared.orElse(Type.UNKNOWN) : argument.type();
+      if (type.isVector()) {
+        arguments.add(Expressions.coerce(Expressions.coerce(argument, type), type.lasting()));
       } else if (TAKE_POSITIONS.contains(name) && !arguments.isEmpty()) {
         // A slice without an end has the greatest integer there.
         Expr last = new Expr.Constant(Integer.MAX_VALUE - 1L, Type.INTEGER);
@@ -75,7 +75,7 @@ public final class ZeroBasedArrays {
 
   /** A cast to another type of array keeps the bounds. */
   private static boolean isOne(Expr value) {
-    return value.type() == Type.INT2VECTOR
+    return value.type().isVector()
         || (value.type().element() != null
             && value instanceof Expr.Call cast
             && cast.function().equals("cast")

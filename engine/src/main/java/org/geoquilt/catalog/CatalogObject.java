@@ -36,8 +36,7 @@ public sealed interface CatalogObject permits Schema, Relation {
       case Table table -> table.withIdentity(changed.apply(table.identity()));
       case Sequence sequence -> sequence.withIdentity(changed.apply(sequence.identity()));
       case UserFunction function ->
-          new UserFunction(
-              changed.apply(function.identity()), function.definition(), function.sources());
+          function.withIdentity(changed.apply(function.identity()));
       case Index index -> new Index(changed.apply(index.identity()), index.table(), index.rule());
     };
   }

@@ -14,8 +14,9 @@ import org.geoquilt.data.type.Type;
  * @param definition the text of CREATE FUNCTION after the function's name
  * @param sources what the names in a RETURN body were bound to. A body that is written as a string
  *     has none, since its names are looked up at each call, as in PostgreSQL
+ * @param comment empty if it has none
  */
-public record UserFunction(RelationIdentity identity, String definition, List<ViewSource> sources)
+public record UserFunction(RelationIdentity identity, String definition, List<ViewSource> sources, String comment)
     implements Relation {
   /** Follows a bare name in place of the parameters, if a statement leaves those out. */
   public static final String ANY_PARAMETERS = "(...)";
@@ -30,7 +31,19 @@ public record UserFunction(RelationIdentity identity, String definition, List<Vi
 
   /** Makes a function whose body is not bound. */
   public UserFunction(RelationIdentity identity, String definition) {
-    this(identity, definition, List.of());
+    this(identity, definition, List.of(), "");
+  }
+
+  public UserFunction withIdentity(RelationIdentity other) {
+    return new UserFunction(other, definition, sources, comment);
+  }
+
+  public UserFunction withDefinition(String text, List<ViewSource> bound) {
+    return new UserFunction(identity, text, bound, comment);
+  }
+
+  public UserFunction withComment(String other) {
+    return new UserFunction(identity, definition, sources, other);
   }
 
   public static String signature(String name, List<Type> parameters) {

@@ -119,7 +119,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
     return switch (name) {
       case "count" -> of(type, Type.BIGINT);
       case "mode", "any_value" -> of(type, type);
-      case "array_agg" -> of(type, type.array());
+      case "array_agg" -> of(type, type.aggregated());
       case "sum" -> of(type, sumOf(type));
       case "avg" -> of(type, type == Type.INTERVAL ? type : meanOf(type));
       case "var_pop", "var_samp", "variance", "stddev_pop", "stddev_samp", "stddev" ->

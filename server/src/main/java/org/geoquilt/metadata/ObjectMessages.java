@@ -80,7 +80,7 @@ final class ObjectMessages {
   static CatalogProto.Definition definition(UserFunction function) {
     return CatalogProto.Definition.newBuilder()
         .setHeader(header(function.identity()))
-        .setFunction(function.definition())
+        .setFunction(function.definition()).setFunctionComment(function.comment())
         .addAllFunctionSources(Lists.transform(function.sources(), RuleMessages::message))
         .build();
   }
@@ -101,7 +101,8 @@ final class ObjectMessages {
           new UserFunction(
               identity(header),
               message.getFunction(),
-              Lists.transform(message.getFunctionSourcesList(), RuleMessages::source));
+              Lists.transform(message.getFunctionSourcesList(), RuleMessages::source),
+ message.getFunctionComment());
       case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };

@@ -173,7 +173,7 @@ final class MessageWriter {
       ColumnOrigin origin = rows.origins().get(index);
       buffer.putInt(origin.equals(ColumnOrigin.NONE) ? 0 : (int) Oids.shown(origin.table()));
       buffer.putShort(origin.number());
-      buffer.putInt(type.oid());
+      buffer.putInt(type.shown().oid());
       buffer.putShort(CatalogType.length(type));
       buffer.putInt(CatalogType.modifier(column));
       buffer.putShort(formats.isBinary(index) ? 1 : 0);

@@ -329,10 +329,6 @@ final class KnownDifferences {
             refuses("of a multipoint"),
             "Not implemented: a tolerance for the points of a multipoint."),
         entry(
-            "makeline addpoint",
-            refuses("more points|mixed SRID").and(r -> r.toString().contains("PostGIS: malformed")),
-            "There is no line of one point."),
-        entry(
             "hausdorffdistance distancesphere makeline covers union clusterdbscan",
             refuses("mixed SRID"),
             "PostGIS overlooks two SRIDs here, if only in an aggregate or beside an empty shape."),

@@ -64,6 +64,11 @@ class ToolsTest {
   }
 
   @Test
+  void testPsqlListsTheDatabaseWithItsSize() throws Exception {
+    assertThat(psql("\\l+")).matches("atlas\\|geoquilt\\|UTF8.*\\d+ (bytes|kB|MB)\\|pg_default\\|\n");
+  }
+
+  @Test
   void psqlReplacesATableOnceUnderALabel() throws Exception {
     psql(
         "CREATE TABLE reissued AS SELECT * FROM parks WHERE id = 2",

@@ -1,5 +1,8 @@
 package org.geoquilt.session;
 
+import org.postgresql.PGResultSetMetaData;
+import org.postgresql.PGConnection;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +52,52 @@ class CatalogForToolsTest {
         FROM pg_type t WHERE typname = 'int4'""";
     assertThat(client.run(query.formatted("d"))).containsExactly("");
     assertThat(client.failure(query.formatted("b"))).isEqualTo("0A000");
+  }
+
+  /** Answers that PostGIS shares are in the transcript {@code connectors.sql}. */
+  @Test
+  void testCallsThatCouldComeToMeanSomethingElseAreRefused() throws SQLException {
+    client.run(
+        """
+        CREATE SCHEMA one; CREATE SCHEMA two; CREATE TABLE t (n int);
+        CREATE FUNCTION one.f(a int, b int DEFAULT 2) RETURNS int RETURN a + b;
+        CREATE FUNCTION two.f(a float8) RETURNS int RETURN 0;
+        SET search_path = one, two, public""");
+    assertThat(
+            Stream.of(
+                "SELECT f(1)",
+                "CREATE FUNCTION one.f(a text) RETURNS int RETURN 0",
+                "CREATE VIEW v AS SELECT one.f(1)",
+                "CREATE MATERIALIZED VIEW v AS SELECT one.f(b => 1, a => 2)",
+                "CREATE POLICY p ON t USING (one.f(n) > 0)",
+                "CREATE FUNCTION g() RETURNS int RETURN one.f(1)",
+                "CREATE FUNCTION g(d date DEFAULT '01/02/2020') RETURNS int RETURN 1",
+                "CREATE FUNCTION g(d timestamptz DEFAULT '2020-01-02') RETURNS int RETURN 1",
+                "CREATE FUNCTION g(d int DEFAULT 1 + 1) RETURNS int RETURN 1"))
+        .allSatisfy(sql -> assertThat(client.failure(sql)).as(sql).isEqualTo("0A000"));
+    client.run("DROP SCHEMA one, two CASCADE");
+  }
+
+  @Test
+  void testArrayOfTwoDimensionsIsNeverTakenForOneOfOne() {
+    String from = " FROM (SELECT array_agg(ARRAY['a', 'b']) AS m) s";
+    assertThat(
+            Stream.of(
+                "SELECT cardinality(m)", "SELECT m[1]", "SELECT m || 'c'::text", "CREATE TABLE t AS SELECT m", "CREATE VIEW v AS SELECT m"))
+        .allSatisfy(sql -> assertThat(client.failure(sql + from)).as(sql).isEqualTo("0A000"));
+  }
+
+  /** pg_tileserv reads the columns of a layer so. */
+  @Test
+  void testArrayOfTwoDimensionsInBinary() throws SQLException {
+    client.connection().unwrap(PGConnection.class).setPrepareThreshold(-1);
+    try (PreparedStatement query =
+            client.connection().prepareStatement("SELECT array_agg(ARRAY[i::text, NULL, 'x'] ORDER BY i) FROM generate_series(1, 2) i");
+        ResultSet rows = query.executeQuery()) {
+      rows.next();
+      assertThat(rows.getMetaData().unwrap(PGResultSetMetaData.class).getFormat(1)).isOne();
+      assertThat(rows.getArray(1).getArray()).isEqualTo(new String[][] {{"1", null, "x"}, {"2", null, "x"}});
+    }
   }
 
   @Test

@@ -43,6 +43,7 @@ record Transcript(List<Exchange> exchanges) {
           "upserts",
           "namespace",
           "sequences",
+          "connectors",
           "privileges",
           "policies");
 

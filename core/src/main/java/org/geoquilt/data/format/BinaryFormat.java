@@ -1,5 +1,6 @@
 package org.geoquilt.data.format;
 
+import org.geoquilt.data.type.Matrices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -67,7 +68,7 @@ public final class BinaryFormat {
       case BIGINT, H3INDEX -> in.getLong();
       case TIME -> readTime(in);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC ->
+      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX ->
           throw SqlException.unsupported("a " + type.sqlName() + " as input");
       case REAL -> (double) in.getFloat();
       case DOUBLE -> in.getDouble();
@@ -110,7 +111,9 @@ public final class BinaryFormat {
       case BOX2D -> TextFormat.printExactly((Box) value).getBytes(UTF_8);
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, XML, UNKNOWN ->
           TextFormat.print(type, value).getBytes(UTF_8);
-      default -> writeArray(type.element(), (List<?>) value, lowerBound(type));
+      case TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX ->
+          writeArray(type.shown(), Matrices.elements(value), Matrices.lengths(value));
+      default -> writeArray(type, (List<?>) value, ((List<?>) value).size());
     };
   }
 
@@ -250,20 +253,22 @@ public final class BinaryFormat {
   }
 
   private static int lowerBound(Type array) {
-    return array == Type.INT2VECTOR ? 0 : 1;
+    return array.isVector() ? 0 : 1;
   }
 
-  private static byte[] writeArray(Type element, List<?> values, int lowerBound) {
+  private static byte[] writeArray(Type type, List<?> values, int... lengths) {
+    Type element = type.element();
+    int dimensions = values.isEmpty() ? 0 : lengths.length;
     List<byte[]> items = new ArrayList<>();
-    int size = (values.isEmpty() ? 3 : 5 + values.size()) * Integer.BYTES;
+    int size = (3 + 2 * dimensions + values.size()) * Integer.BYTES;
     for (Object value : values) {
       items.add(value == null ? null : write(element, value));
       size += value == null ? 0 : items.getLast().length;
     }
     ByteBuffer out = ByteBuffer.allocate(size);
-    out.putInt(values.isEmpty() ? 0 : 1).putInt(items.contains(null) ? 1 : 0).putInt(element.oid());
-    if (!values.isEmpty()) {
-      out.putInt(values.size()).putInt(lowerBound);
+    out.putInt(dimensions).putInt(items.contains(null) ? 1 : 0).putInt(element.oid());
+    for (int dimension = 0; dimension < dimensions; dimension++) {
+      out.putInt(lengths[dimension]).putInt(lowerBound(type));
     }
     for (byte[] item : items) {
       out.putInt(item == null ? -1 : item.length).put(item == null ? new byte[0] : item);

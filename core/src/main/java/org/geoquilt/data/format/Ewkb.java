@@ -85,7 +85,7 @@ public final class Ewkb {
     if (geometry instanceof Polygon polygon && !polygon.isEmpty()) {
       size += (1 + polygon.getNumInteriorRing()) * Integer.BYTES;
     }
-    return size + Math.multiplyExact(geometry.getNumPoints(), vertex);
+    return size + Math.multiplyExact(Geometries.vertexCount(geometry), vertex);
   }
 
   private void put(Geometry geometry, int srid) {
@@ -97,7 +97,7 @@ public final class Ewkb {
         }
       }
       case Point point -> putVertex(point.getCoordinateSequence(), 0);
-      case LineString line -> putVertices(line.getCoordinateSequence());
+      case LineString line -> putVertices(Geometries.asWritten(line.getCoordinateSequence()));
       case Polygon polygon -> {
         List<CoordinateSequence> rings = Geometries.rings(polygon);
         out.putInt(rings.size());

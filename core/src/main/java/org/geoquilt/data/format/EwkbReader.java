@@ -65,7 +65,7 @@ final class EwkbReader {
     return dimensions.mark(
         switch (kind) {
           case POINT -> point();
-          case LINESTRING -> Geometries.line(factory, vertices());
+          case LINESTRING -> Geometries.path(factory, vertices());
           case POLYGON -> polygon();
           case MULTIPOINT, MULTILINESTRING, MULTIPOLYGON, GEOMETRYCOLLECTION ->
               collection(kind, depth);

@@ -91,7 +91,7 @@ public final class GeoJsonWriter {
   private String coordinates(Geometry shape) {
     return switch (shape) {
       case Point point -> point.isEmpty() ? "[]" : position(point.getCoordinateSequence(), 0);
-      case LineString line -> positions(line.getCoordinateSequence());
+      case LineString line -> positions(Geometries.asWritten(line.getCoordinateSequence()));
       case Polygon polygon -> array(Geometries.rings(polygon).stream().map(this::positions));
       default -> array(Geometries.parts(shape).stream().map(this::coordinates));
     };

@@ -1,5 +1,7 @@
 package org.geoquilt.data.format;
 
+import java.util.stream.Collectors;
+import org.geoquilt.data.type.Matrices;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -60,11 +62,12 @@ public final class TextFormat {
       case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC ->
           throw SqlException.unsupported(
               "a " + type.sqlName() + " in this form", "Cast each name to " + type.sqlName() + ".");
-      case INT2VECTOR ->
+      case TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX -> throw Matrices.refusal();
+      case INT2VECTOR, OIDVECTOR ->
           Splitter.on(' ')
               .omitEmptyStrings()
               .splitToStream(decode(text, from, to))
-              .map(number -> parse(Type.SMALLINT, number))
+              .map(number -> parse(type.element(), number))
               .toList();
       case INTERVAL -> IntervalText.parse(text, from, to);
       case BYTEA -> parseBytes(text, from, to);
@@ -110,7 +113,9 @@ public final class TextFormat {
           UNKNOWN ->
           value.toString();
       case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> NamedOid.name(value);
-      case INT2VECTOR -> Joiner.on(' ').join((List<?>) value);
+      case INT2VECTOR, OIDVECTOR -> Joiner.on(' ').join((List<?>) value);
+      case TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX ->
+          ((List<?>) value).stream().map(row -> print(type.shown(), row)).collect(Collectors.joining(",", "{", "}"));
       case H3INDEX -> Long.toHexString((Long) value);
       case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));

@@ -1,5 +1,6 @@
 package org.geoquilt.data.order;
 
+import org.geoquilt.data.type.Matrices;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -40,6 +41,10 @@ public final class ValueOrder {
           ShapeOrder.compare(new ShapeOrder(type, shape), new ShapeOrder(type, (Geometry) right));
       case List<?> _ when type == Type.RECORD ->
           compareRecords(RowValue.of(left), RowValue.of(right));
+      case List<?> rows when type.isMatrix() -> {
+        int order = compare(type.shown(), Matrices.elements(rows), Matrices.elements(right));
+        yield order != 0 ? order : Integer.compare(rows.size(), ((List<?>) right).size());
+      }
       case List<?> elements -> compareArrays(type.element(), elements, (List<?>) right);
       default ->
           Arrays.compareUnsigned(BinaryFormat.write(type, left), BinaryFormat.write(type, right));
@@ -66,7 +71,7 @@ public final class ValueOrder {
       case Interval interval -> interval.spanMicros();
       case List<?> _ when type == Type.RECORD -> recordKey(RowValue.of(value));
       case List<?> elements ->
-          elements.stream().map(each -> each == null ? null : key(type.element(), each)).toList();
+          elements.stream().map(each -> each == null ? null : key(type.member(), each)).toList();
       default -> ByteBuffer.wrap(BinaryFormat.write(type, value));
     };
   }

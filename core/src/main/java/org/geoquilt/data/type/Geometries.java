@@ -1,5 +1,6 @@
 package org.geoquilt.data.type;
 
+import org.locationtech.jts.geom.GeometryCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class Geometries {
     Geometry rebuilt =
         switch (geometry) {
           case Point point -> factory.createPoint(change.apply(point.getCoordinateSequence()));
-          case LineString line -> line(factory, change.apply(line.getCoordinateSequence()));
+          case LineString line -> line.getCoordinateSequence() instanceof PackedVertices.Lone lone ? path(factory, change.apply(lone.once())) : line(factory, change.apply(line.getCoordinateSequence()));
           case Polygon polygon -> polygon(factory, rings(polygon).stream().map(change).toList());
           default ->
               GeometryType.of(geometry)
@@ -109,7 +110,8 @@ public final class Geometries {
   }
 
   /** For copying vertices bit for bit: unlike JTS's, they keep -0, so JTS must not get them. */
-  public static List<Coordinate> verticesAsGiven(CoordinateSequence vertices) {
+  public static List<Coordinate> verticesAsGiven(CoordinateSequence held) {
+    CoordinateSequence vertices = asWritten(held);
     List<Coordinate> given = new ArrayList<>(vertices.size());
     for (int vertex = 0; vertex < vertices.size(); vertex++) {
       given.add(vertexAsGiven(vertices, vertex));
@@ -148,6 +150,30 @@ public final class Geometries {
       throw invalid("geometry requires more points");
     }
     return factory.createLineString(vertices);
+  }
+
+  /** Returns a line that may have a single vertex, as the track of one fix has in PostGIS. */
+  public static LineString path(GeometryFactory factory, CoordinateSequence vertices) {
+    if (vertices.size() != 1) {
+      return factory.createLineString(vertices);
+    }
+    double[] vertex = new double[vertices.getDimension()];
+    Arrays.setAll(vertex, position -> vertices.getOrdinate(0, position));
+    return factory.createLineString(new PackedVertices.Lone(vertex, vertices.getMeasures()));
+  }
+
+  /** Returns the vertices as users see them: JTS has the point of a line of one point twice. */
+  public static CoordinateSequence asWritten(CoordinateSequence vertices) {
+    return vertices instanceof PackedVertices.Lone lone ? lone.once() : vertices;
+  }
+
+  /** Returns the number of vertices that users see. */
+  public static int vertexCount(Geometry geometry) {
+    return switch (geometry) {
+      case LineString line -> asWritten(line.getCoordinateSequence()).size();
+      case GeometryCollection all -> parts(all).stream().mapToInt(Geometries::vertexCount).sum();
+      default -> geometry.getNumPoints();
+    };
   }
 
   /** A polygon of a shell and then its holes. */

@@ -1,5 +1,7 @@
 package org.geoquilt.data.type;
 
+import java.util.Arrays;
+import com.google.common.primitives.Doubles;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.CoordinateSequenceFactory;
@@ -15,7 +17,7 @@ import org.locationtech.jts.geom.impl.PackedCoordinateSequence;
  * <p>Law: no {@code Coordinate} of a shape from {@link Geometries#factory} has an X or a Y of -0.
  * The ordinates themselves keep their bits, so what is stored and printed is what was given.
  */
-final class PackedVertices extends PackedCoordinateSequence.Double {
+sealed class PackedVertices extends PackedCoordinateSequence.Double {
   /** Keeps the law for the shapes that JTS computes. */
   static final CoordinateSequenceFactory FACTORY = new CanonicalFactory();
 
@@ -52,6 +54,27 @@ final class PackedVertices extends PackedCoordinateSequence.Double {
     vertex.x += 0.0;
     vertex.y += 0.0;
     return vertex;
+  }
+
+  /**
+   * The vertices of a line of one point, which JTS does not allow. It is given that point twice, as
+   * PostGIS gives it to GEOS. Whatever shows or counts vertices asks {@link Geometries#asWritten}.
+   */
+  static final class Lone extends PackedVertices {
+    private static final long serialVersionUID = 1;
+
+    Lone(double[] vertex, int measures) {
+      super(Doubles.concat(vertex, vertex), vertex.length, measures);
+    }
+
+    PackedVertices once() {
+      return new PackedVertices(Arrays.copyOf(getRawCoordinates(), dimension), dimension, measures);
+    }
+
+    @Override
+    public Lone copy() {
+      return new Lone(once().getRawCoordinates(), measures);
+    }
   }
 
   private static final class CanonicalFactory implements CoordinateSequenceFactory {

@@ -92,6 +92,17 @@ public enum Type {
   REGPROC_ARRAY(REGPROC),
   /** The type of {@code pg_index.indkey}: a {@code smallint[]} that starts at 0. */
   INT2VECTOR("int2vector", SMALLINT),
+  /** The type of {@code pg_proc.proargtypes}: an {@code oid[]} that starts at 0. */
+  OIDVECTOR("oidvector", OID),
+  /**
+   * An array of two dimensions, as {@code array_agg} makes it of arrays: a List of its rows, which
+   * are equally long. Clients take it for an array. The functions of arrays do not, and no table
+   * stores one. So are the next three.
+   */
+  TEXT_MATRIX("text[][]", Storage.OBJECT),
+  NAME_MATRIX("name[][]", Storage.OBJECT),
+  INTEGER_MATRIX("integer[][]", Storage.OBJECT),
+  DOUBLE_MATRIX("double precision[][]", Storage.OBJECT),
 
   /** A String or NULL literal whose type its context has yet to decide. */
   UNKNOWN("unknown", Storage.OBJECT);
@@ -144,6 +155,39 @@ public enum Type {
       }
     }
     throw SqlException.unsupported("an array of " + sqlName);
+  }
+
+  /** Returns whether this is one of the catalogs' arrays that start at 0. */
+  public boolean isVector() {
+    return this == INT2VECTOR || this == OIDVECTOR;
+  }
+
+  public boolean isMatrix() {
+    return shown() != this;
+  }
+
+  /** Returns the type as PostgreSQL knows it, which for a matrix is that of its rows. */
+  public Type shown() {
+    return switch (this) {
+      case TEXT_MATRIX -> TEXT_ARRAY;
+      case NAME_MATRIX -> NAME_ARRAY;
+      case INTEGER_MATRIX -> INTEGER_ARRAY;
+      case DOUBLE_MATRIX -> DOUBLE_ARRAY;
+      default -> this;
+    };
+  }
+
+  /** Returns the type of what the List of an array or a matrix holds. */
+  public Type member() {
+    return isMatrix() ? shown() : element;
+  }
+
+  /** Returns the type of what {@code array_agg} makes of such values. */
+  public Type aggregated() {
+    return Arrays.stream(values())
+        .filter(type -> type.isMatrix() && type.shown() == this)
+        .findAny()
+        .orElseGet(this::array);
   }
 
   public static Optional<Type> withOid(int oid) {
@@ -218,6 +262,11 @@ public enum Type {
       case REGNAMESPACE_ARRAY -> 4090;
       case REGPROC -> 24;
       case REGPROC_ARRAY -> 1008;
+      case OIDVECTOR -> 30;
+      case TEXT_MATRIX -> 16450;
+      case NAME_MATRIX -> 16451;
+      case INTEGER_MATRIX -> 16452;
+      case DOUBLE_MATRIX -> 16453;
     };
   }
 
@@ -242,8 +291,8 @@ public enum Type {
    * The type in which a table or a file keeps such a value: of a named OID, only the name lasts.
    */
   public Type lasting() {
-    if (this == INT2VECTOR) {
-      return SMALLINT_ARRAY;
+    if (isVector()) {
+      return element.array();
     }
     return isNamedOid() ? TEXT : element != null && element.isNamedOid() ? TEXT_ARRAY : this;
   }

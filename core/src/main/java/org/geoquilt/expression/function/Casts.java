@@ -87,7 +87,7 @@ public final class Casts {
       return null;
     }
     if (from.element() != null && to.element() != null) {
-      if (to == Type.INT2VECTOR) {
+      if (to.isVector()) {
         return null;
       }
       return from.element() == to.element()

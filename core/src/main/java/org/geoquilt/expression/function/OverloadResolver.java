@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function;
 
+import org.geoquilt.data.type.Matrices;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BOX2D;
@@ -107,7 +108,7 @@ public final class OverloadResolver {
   }
 
   public static SqlException undefined(String name, List<Type> given) {
-    return failure(SqlState.UNDEFINED_FUNCTION, name, given, "does not exist");
+    return given.stream().anyMatch(Type::isMatrix) ? Matrices.refusal() : failure(SqlState.UNDEFINED_FUNCTION, name, given, "does not exist");
   }
 
   private static List<Type> withUnknownsLikeTheRest(List<Type> given) {

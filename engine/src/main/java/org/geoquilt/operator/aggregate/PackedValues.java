@@ -220,7 +220,7 @@ final class PackedValues {
 
   /** Whether the binary format lacks such values, or would drop their names. */
   private static boolean isPackedWhole(Type type) {
-    return type == Type.RECORD || type.lasting() != type;
+    return type == Type.RECORD || type.isMatrix() || type.lasting() != type;
   }
 
   private static byte[] write(Type type, Object value) {

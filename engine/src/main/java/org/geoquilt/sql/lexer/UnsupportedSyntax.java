@@ -59,7 +59,7 @@ final class UnsupportedSyntax {
               "this option of a table, view or key",
               "^(create|alter|explain):.*# " + TABLE_OPTION,
               "^(create|explain):.*\\( \\w+ # (, \\w+ )*\\) " + TABLE_OPTION),
-          feature("REFRESH with an option", "^refresh:.*# with (no )?data "),
+          feature("REFRESH ... WITH NO DATA", "^refresh:.*# with no data "),
           feature("a column of an index", "alter (column )?# 0 set "),
           feature("WITH CHECK OPTION", "# with (local |cascaded )?check option "),
           feature("an exclusion constraint", "exclude (# \\( |# using )", "# exclude (\\(|using) "),

@@ -98,7 +98,7 @@ public final class CallGrammar {
       case "xmlparse" -> nodes.headed(name, tokens.bracketed(this::xmlParse));
       case "trim" -> tokens.bracketed(this::trim);
       case "grouping" -> nodes.headed(name, tokens.bracketed(this::grouping));
-      case "overlay", "regexp_matches" -> throw SqlException.unsupported(name + "()");
+      case "overlay" -> throw SqlException.unsupported(name + "()");
       default -> nodes.headed(name, ordinary(name));
     };
   }

@@ -92,7 +92,9 @@ final class DdlGrammar {
   static Statement refresh(Tokens tokens) {
     tokens.expect("refresh", "materialized", "view");
     tokens.accept("concurrently");
-    return new Statement.Refresh(TableName.parse(tokens));
+    TableName view = TableName.parse(tokens);
+    tokens.accept("with", "data");
+    return new Statement.Refresh(view);
   }
 
   /** A query, or SELECT INTO, which is CREATE TABLE AS. */

@@ -1,5 +1,7 @@
 package org.geoquilt.sql.parser;
 
+import java.util.Optional;
+import com.google.common.collect.Range;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -21,11 +23,13 @@ import org.geoquilt.sql.tree.TypeName;
  * What CREATE FUNCTION says after the function's name.
  *
  * @param parameters one without a name has an empty one
+ * @param defaults those of the last parameters, as constants in SQL
  * @param results the columns of RETURNS TABLE, or one without a name for a plain type
  * @param rowsOf the table that RETURNS SETOF names, or null. There are then no results
  */
 public record FunctionDefinition(
     List<Column> parameters,
+    List<String> defaults,
     boolean returnsSet,
     List<Column> results,
     TableName rowsOf,
@@ -42,9 +46,33 @@ public record FunctionDefinition(
     return parameters.stream().map(Column::type).toList();
   }
 
+  /** Returns how many arguments a call may have. */
+  public Range<Integer> arity() {
+    return Range.closed(parameters.size() - defaults.size(), parameters.size());
+  }
+
+  public Optional<String> defaultOf(int parameter) {
+    int index = parameter - arity().lowerEndpoint();
+    return index >= 0 && index < defaults.size() ? Optional.of(defaults.get(index)) : Optional.empty();
+  }
+
+  /** Returns the columns of RETURNS TABLE, if it says so. */
+  public List<Column> outputs() {
+    return results.stream().filter(column -> !column.name().isEmpty()).toList();
+  }
+
+  public Type resultType() {
+    return results.size() == 1 ? results.getFirst().type() : Type.RECORD;
+  }
+
+  public FunctionDefinition withBody(List<Token> other) {
+    return new FunctionDefinition(parameters, defaults, returnsSet, results, rowsOf, volatility, strict, other);
+  }
+
   static FunctionDefinition parse(Tokens tokens) {
     requireSql(tokens.rest());
-    List<Column> parameters = columns(tokens);
+    List<String> defaults = new ArrayList<>();
+    List<Column> parameters = columns(tokens, defaults);
     tokens.expect("returns");
     boolean returnsTable = tokens.accept("table");
     boolean returnsSet = returnsTable || tokens.accept("setof");
@@ -52,7 +80,7 @@ public record FunctionDefinition(
         returnsSet && !returnsTable && !atType(tokens) ? TableName.parse(tokens) : null;
     List<Column> results =
         returnsTable
-            ? columns(tokens)
+            ? columns(tokens, null)
             : rowsOf != null ? List.of() : List.of(new Column("", type(tokens)));
     String volatility = "volatile";
     boolean strict = false;
@@ -70,7 +98,7 @@ public record FunctionDefinition(
       }
     }
     return new FunctionDefinition(
-        parameters, returnsSet, results, rowsOf, volatility, strict, body);
+        parameters, List.copyOf(defaults), returnsSet, results, rowsOf, volatility, strict, body);
   }
 
   /** The language may come last, and decides whether the rest is worth reading. */
@@ -89,10 +117,14 @@ public record FunctionDefinition(
     }
   }
 
-  /** Reads a list of types in brackets, each perhaps after a name. */
-  static List<Column> columns(Tokens tokens) {
+  /**
+   * Reads a list of types in brackets, each perhaps after a name.
+   *
+   * @param defaults gets the defaults that are read; null where none may stand
+   */
+  static List<Column> columns(Tokens tokens, List<String> defaults) {
     List<Column> columns =
-        tokens.bracketed(() -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens)));
+        tokens.bracketed(() -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens, defaults)));
     if (columns.size() > MAX_PARAMETERS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -103,15 +135,18 @@ public record FunctionDefinition(
     return columns;
   }
 
-  private static Column column(Tokens tokens) {
+  private static Column column(Tokens tokens, List<String> defaults) {
     Stream.of("out", "inout", "variadic").forEach(tokens::refuse);
     tokens.accept("in");
     Tokens ahead = new Tokens(tokens.rest());
     TypeName _ = TypeName.parse(ahead);
     String name = ahead.atAny(",", ")", "default", "=") ? "" : tokens.name();
     Column column = new Column(name, type(tokens));
-    if (tokens.atAny("default", "=")) {
-      throw SqlException.unsupported("a default for a function's parameter");
+    if (defaults != null && tokens.acceptAny("default", "=")) {
+      defaults.add(ParameterDefaults.parse(tokens, column));
+    } else if (defaults != null && !defaults.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_FUNCTION_DEFINITION, "input parameters after one with a default value must also have defaults");
     }
     return column;
   }

@@ -13,7 +13,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
 /** The grammar of CREATE, ALTER, DROP and COMMENT ON FUNCTION. */
-final class FunctionGrammar {
+public final class FunctionGrammar {
   private FunctionGrammar() {}
 
   static boolean isAt(Tokens tokens) {
@@ -62,13 +62,13 @@ final class FunctionGrammar {
   }
 
   /** Returns the name under which the namespace keeps the function that is written here. */
-  static TableName signature(Tokens tokens) {
+  public static TableName signature(Tokens tokens) {
     TableName name = TableName.parse(tokens);
     return new TableName(
         name.schema(),
         tokens.at("(")
             ? UserFunction.signature(
-                name.name(), FunctionDefinition.columns(tokens).stream().map(Column::type).toList())
+                name.name(), FunctionDefinition.columns(tokens, null).stream().map(Column::type).toList())
             : name.name() + UserFunction.ANY_PARAMETERS);
   }
 }

@@ -1,8 +1,10 @@
 package org.geoquilt.sql.parser;
 
+import java.util.Optional;
+import org.geoquilt.sql.tree.CallSite;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -13,7 +15,7 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /** The arguments of a call, some of which may be written {@code name => value}. */
-final class NamedArguments {
+public final class NamedArguments {
   /** The parameters of the functions that people call by name, with the defaults they may skip. */
   private static final Map<String, String> PARAMETERS =
       ImmutableMap.<String, String>builder()
@@ -36,17 +38,28 @@ final class NamedArguments {
 
   private NamedArguments() {}
 
+  /** Consumes the name before an argument, if it has one. */
+  public static Optional<String> acceptName(Tokens tokens) {
+    if (!tokens.atName() || !(tokens.peek(1).is("=>") || tokens.peek(1).is(":"))) {
+      return Optional.empty();
+    }
+    String name = tokens.name();
+    if (!tokens.accept("=>")) {
+      tokens.expect(":", "=");
+    }
+    return Optional.of(name);
+  }
+
   static List<SqlNode> parse(
       String function, Tokens tokens, NodeFactory nodes, Supplier<SqlNode> expression) {
     List<SqlNode> arguments = new ArrayList<>();
-    Map<String, SqlNode> named = new HashMap<>();
+    Map<String, SqlNode> named = new LinkedHashMap<>();
     do {
-      if (tokens.atName() && (tokens.peek(1).is("=>") || tokens.peek(1).is(":"))) {
-        String name = tokens.name();
-        if (!tokens.accept("=>")) {
-          tokens.expect(":", "=");
+      String name = acceptName(tokens).orElse(null);
+      if (name != null) {
+        if (named.put(name, expression.get()) != null) {
+          throw new SqlException(SqlState.SYNTAX_ERROR, "argument name \"" + name + "\" used more than once");
         }
-        named.put(name, expression.get());
       } else if (named.isEmpty()) {
         arguments.add(expression.get());
       } else {
@@ -54,6 +67,12 @@ final class NamedArguments {
             SqlState.SYNTAX_ERROR, "positional argument cannot follow named argument");
       }
     } while (tokens.accept(","));
+    if (!named.isEmpty() && !CallSite.isBuiltIn(function) && !PARAMETERS.containsKey(function)) {
+      // Only the planner knows the parameters of a function in SQL.
+      arguments.addAll(named.values());
+      arguments.addFirst(nodes.untyped(function));
+      return new ArrayList<>(List.of(nodes.function(CallSite.NAMED_ARGUMENTS, arguments)));
+    }
     while (!named.isEmpty()) {
       String[] parameters = PARAMETERS.getOrDefault(function, "").split(" ", -1);
       String[] next =

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.TypeName;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collections;
@@ -184,7 +185,7 @@ public final class CallBinding {
             start,
             start + arguments.get(at).getValue().size(),
             "(",
-            ")::" + QueryInliner.sql(wanted.get(at)));
+            ")::" + TypeName.unlimited(wanted.get(at)));
       }
     }
   }

@@ -69,11 +69,7 @@ record ChangeCalls(QueryPlanner planner) {
       requireSupported(call, query);
       TableName name = bind(call, List.copyOf(FunctionBody.arguments(call, query).values()));
       query =
-          ImmutableList.<Token>builder()
-              .addAll(query.subList(0, call.start()))
-              .addAll(Lexer.tokens(name.sql()))
-              .addAll(query.subList(call.end(), query.size()))
-              .build();
+TokenEdits.replaced(query, call.start(), call.end(), name.sql());
     }
     return query.equals(written.tokens()) ? written : new Statement.Query(query);
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.parser.NamedArguments;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
@@ -45,12 +46,14 @@ final class FunctionBody {
   FunctionBody(UserFunction function, NameResolver names) {
     this.function = function;
     this.names = names;
-    definition =
+    FunctionDefinition written =
         FunctionDefinition.of(
             FunctionText.current(
                 names.isOfStoredText() ? function : asTheSessionReadsIt(),
                 names.environment().snapshot().namespace()));
-    nodes = parse(definition.body());
+    NodeFactory parsed = parse(written.body());
+    definition = function.sources().isEmpty() ? written.withBody(new PositionalCalls(names).of(written.body(), parsed)) : written;
+    nodes = definition.equals(written) ? parsed : parse(definition.body());
   }
 
   static NodeFactory parse(List<Token> query) {
@@ -63,12 +66,13 @@ final class FunctionBody {
     return nodes;
   }
 
-  /** Returns the functions in SQL that have a call's name and its number of arguments. */
+  /** Returns the functions in SQL that have a call's name and its number of arguments, none named. */
   static List<UserFunction> overloads(CallSite call, List<Token> query, NameResolver names) {
     return names.functions(call.name()).stream()
         .filter(
             each ->
                 FunctionDefinition.of(each).parameters().size() == arguments(call, query).size())
+        .filter(_ -> arguments(call, query).values().stream().allMatch(each -> NamedArguments.acceptName(new Tokens(each)).isEmpty()))
         .toList();
   }
 
@@ -319,7 +323,7 @@ final class FunctionBody {
         List<Token> escaped = Lexer.tokens(text.get(at).text(), false);
         if (!escaped.equals(Lexer.tokens(text.get(at).text()))) {
           text.set(at, new Token(Token.Kind.STRING, Token.written(escaped)));
-          return new UserFunction(function.identity(), Token.written(text), function.sources());
+          return function.withDefinition(Token.written(text), function.sources());
         }
       }
     }

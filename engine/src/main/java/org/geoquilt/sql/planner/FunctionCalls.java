@@ -68,7 +68,7 @@ final class FunctionCalls {
         && failure.state() != SqlState.SYNTAX_ERROR
         && queries.stream()
             .map(Statement.Query::tokens)
-            .anyMatch(query -> inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
+            .anyMatch(query -> new PositionalCalls(bindings.names()).changes(query) || inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
   }
 
   /**
@@ -165,9 +165,14 @@ final class FunctionCalls {
     if (name.equals(RecheckMarks.VOLATILE_BODY) && arguments.size() <= 1) {
       return Optional.of(Expr.TRUE);
     }
+    if (name.equals(CallSite.NAMED_ARGUMENTS)) {
+      throw unfitting((String) bindings.valueOf(arguments.getFirst(), name));
+    }
     List<UserFunction> overloads = overloads(name);
     if (overloads.isEmpty()) {
       return Optional.empty();
+    } else if (bound == null && enclosing == null && !inlinesQueries && mayOmitArguments(overloads, arguments.size())) {
+      throw unfitting(name);
     }
     List<UserFunction> callable = callable(overloads, arguments.size());
     if (callable.isEmpty()) {
@@ -182,6 +187,17 @@ final class FunctionCalls {
     StatementBindings inner = bindings.forFunction();
     inner.functions().enter(call, this);
     return Optional.of(SessionZone.withLiterals(SessionZone.ofBodies(), () -> call.inline(inner)));
+  }
+
+  private static boolean mayOmitArguments(List<UserFunction> overloads, int given) {
+    return overloads.stream().map(each -> FunctionDefinition.of(each).arity()).anyMatch(arity -> arity.contains(given) && given < arity.upperEndpoint());
+  }
+
+  /** Returns the failure of a call that {@link PositionalCalls} has yet to rewrite, or could not. */
+  private SqlException unfitting(String name) {
+    return overloads(name).isEmpty()
+        ? SqlException.unsupported("calling " + name + " with named arguments")
+        : new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist with these arguments");
   }
 
   /** Stored SQL chooses among the overloads that it was made with, and sees no later one. */

@@ -52,7 +52,7 @@ public final class FunctionText {
         sources.add(source);
       }
     }
-    return new UserFunction(function.identity(), withBody(function, body).definition(), sources);
+    return function.withDefinition(withBody(function, body).definition(), sources);
   }
 
   /** Returns whether it has a RETURN body without a name that release 0.3 left unbound. */
@@ -92,8 +92,7 @@ public final class FunctionText {
       return function;
     }
     List<Token> head = Lexer.tokens(function.definition()).subList(0, startOfBody(function) + 1);
-    return new UserFunction(
-        function.identity(),
+    return function.withDefinition(
         Token.written(PlanBuilder.concat(head, query.subList(1, query.size()))),
         function.sources());
   }

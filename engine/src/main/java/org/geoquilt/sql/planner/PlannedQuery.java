@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.data.type.Matrices;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Column;
@@ -31,7 +32,7 @@ public record PlannedQuery(
 
   /** With each value in the {@linkplain Type#lasting type} in which a table keeps it. */
   public PlannedQuery lasting() {
-    if (plan.types().contains(Type.INT2VECTOR)) {
+    if (plan.types().stream().anyMatch(Type::isVector)) {
       throw ZeroBasedArrays.refusal();
     }
     List<Expr> values =
@@ -42,6 +43,9 @@ public record PlannedQuery(
   }
 
   public static List<Column> lasting(List<Column> columns) {
+    if (columns.stream().anyMatch(column -> column.type().isMatrix())) {
+      throw Matrices.refusal();
+    }
     return columns.stream()
         .map(c -> c.type() == c.type().lasting() ? c : new Column(c.name(), c.type().lasting()))
         .toList();

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -130,7 +131,7 @@ public record PortableText(NameEnvironment session) {
             .filter(each -> !each.name().isEmpty())
             .map(
                 each ->
-                    "NULL::" + QueryInliner.sql(each.type()) + " AS " + Quoting.name(each.name()))
+                    "NULL::" + TypeName.unlimited(each.type()) + " AS " + Quoting.name(each.name()))
             .collect(
                 Collectors.joining(
                     ", ", "FROM (SELECT ", ") AS " + Quoting.name(function.bareName())));

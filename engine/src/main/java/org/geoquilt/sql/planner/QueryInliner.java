@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.TypeName;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.SetMultimap;
@@ -59,7 +60,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
 
   List<Token> inlineAll(List<Token> written) {
     requireKeysSpeltAlike(written);
-    List<Token> query = written;
+    List<Token> query = new PositionalCalls(names).of(written, FunctionBody.parse(written));
     for (int calls = 0;
         calls <= MAX_CALLS && query.size() <= written.size() + MAX_ADDED_TOKENS;
         calls++) {
@@ -73,17 +74,24 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
       if (call == null) {
         return query;
       }
-      query =
-          ImmutableList.<Token>builder()
-              .addAll(query.subList(0, call.start()))
-              .addAll(Lexer.tokens(subquery(call, query, nodes)))
-              .addAll(query.subList(endOf(call, query), query.size()))
-              .build();
+      query = withSetInFrom(call, query).orElse(null) instanceof List<Token> moved ? moved : TokenEdits.replaced(query, call.start(), endOf(call, query), subquery(call, query, nodes));
     }
     throw new SqlException(
         SqlState.STATEMENT_TOO_COMPLEX,
         "a function calls itself, or the statement's functions come to more than %d calls or %d tokens"
             .formatted(MAX_CALLS, MAX_ADDED_TOKENS));
+  }
+
+  /** A SELECT of nothing but a set of single values is one from that set. */
+  private Optional<List<Token>> withSetInFrom(CallSite call, List<Token> query) {
+    FunctionBody body = overloads(call, query).getFirst();
+    if (!body.definition.returnsSet() || body.definition.results().size() != 1 || !query.get(call.start() - 1).is("select")) {
+      return Optional.empty();
+    }
+    Tokens after = new Tokens(query.subList(call.end(), query.size()));
+    String label = after.accept("as") ? after.label() : body.function.bareName();
+    String set = "* FROM %s AS pg_set (%s)".formatted(Token.written(query.subList(call.start(), call.end())), Quoting.name(label));
+    return after.atEnd() || after.at(")") ? Optional.of(TokenEdits.replaced(query, call.start(), call.end() + after.position(), set)) : Optional.empty();
   }
 
   /**
@@ -143,7 +151,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
                       .formatted(
                           COERCION,
                           Token.written(argument),
-                          sql(type),
+                          TypeName.unlimited(type),
                           Quoting.literal(body.function.name()));
               if (IntStream.range(start, start + argument.size())
                   .anyMatch(at -> mayBeCaptured(at, query, nodes, body))) {
@@ -218,7 +226,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
       columns.add("c" + columns.size());
       String name = Quoting.name(result.name().isEmpty() ? label : result.name());
       items.add(
-          "CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), sql(result.type()), name));
+          "CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), TypeName.unlimited(result.type()), name));
     }
     StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
     if (definition.strict() && !values.isEmpty()) {
@@ -235,11 +243,6 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
             String.join(", ", columns),
             where,
             definition.returnsSet() ? "" : " LIMIT 1");
-  }
-
-  /** In SQL, "character" alone has a length of 1. */
-  static String sql(Type type) {
-    return type.sqlName().replaceFirst("^character(?! )", "bpchar");
   }
 
   /** Returns the called function, or fails if a subquery would not mean the same as the call. */

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,15 @@ final class TokenEdits {
 
   TokenEdits(List<Token> text) {
     this.text = text;
+  }
+
+  /** Returns a text with SQL in place of its tokens from the start to before the end. */
+  static List<Token> replaced(List<Token> query, int start, int end, String sql) {
+    return ImmutableList.<Token>builder()
+        .addAll(query.subList(0, start))
+        .addAll(Lexer.tokens(sql))
+        .addAll(query.subList(end, query.size()))
+        .build();
   }
 
   /** Gives a call another name, which is written in SQL. */

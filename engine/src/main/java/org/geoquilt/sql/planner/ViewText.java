@@ -40,6 +40,7 @@ public final class ViewText {
   public static List<ViewSource> bind(Statement.Query query, NameEnvironment environment) {
     ChangeCalls.requireNoneIn(query.tokens());
     NameResolver names = environment.names();
+    new PositionalCalls(names).requireNoneIn(query.tokens());
     List<ViewSource> sources = new ArrayList<>();
     for (TableName name : TableReferences.namesIn(query.tokens())) {
       Optional<Relation> table = names.find(name);

@@ -34,6 +34,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   private static final Set<String> IGNORE_BOUNDS =
       Set.of(
           "cardinality",
+          "oidvectortypes",
           "array_length",
           "array_to_string",
           "unnest",
@@ -88,14 +89,14 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   }
 
   void derive(RelNode operator, RexNode node, Type type) {
-    known.hasVector |= type == Type.INT2VECTOR;
+    known.hasVector |= type.isVector();
     Kind inherited = known.hasVector ? inherited(operator, node, type) : Kind.NO_ARRAY;
     if (type.element() != null) {
       Kind own = inherited.startsAtZero() ? inherited : Kind.FROM_ONE;
       known
           .byOperator
           .computeIfAbsent(operator, _ -> new HashMap<>())
-          .put(node, type == Type.INT2VECTOR ? Kind.VECTOR : own);
+          .put(node, type.isVector() ? Kind.VECTOR : own);
     }
   }
 
@@ -116,7 +117,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
     }
     List<Type> types = rows.plan().types();
     for (int column = 0; column < rows.width(); column++) {
-      if (types.get(column).element() != null && types.get(column) != Type.INT2VECTOR) {
+      if (types.get(column).element() != null && !types.get(column).isVector()) {
         refuseIf(sources(relation, column).map(Kind::startsAtZero).distinct().count() > 1);
       }
     }
@@ -131,7 +132,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   void checkStored(RelNode relation, int column, Type type) {
     checkPrinted(relation, column);
     refuseIf(
-        of(relation, column).startsAtZero() && type.element() != null && type != Type.INT2VECTOR);
+        of(relation, column).startsAtZero() && type.element() != null && !type.isVector());
   }
 
   /** One for each relation or row of VALUES that the column has values from. */
@@ -172,7 +173,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   private Kind of(TableName table, int column) {
     ViewQuery view = bindings.view(table).orElse(null);
     if (view == null) {
-      return bindings.columns(table).get(column).type() == Type.INT2VECTOR
+      return bindings.columns(table).get(column).type().isVector()
           ? Kind.VECTOR
           : Kind.NO_ARRAY;
     }
@@ -215,7 +216,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
       refuseIf(
           type.element() == null
               ? compares && given.contains(Kind.FROM_ONE)
-              : type != Type.INT2VECTOR || given.contains(Kind.FROM_ONE));
+              : !type.isVector() || given.contains(Kind.FROM_ONE));
     }
     return Kind.FROM_ONE;
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.translator;
 
+import org.geoquilt.expression.function.array.ArrayFunctions;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
       return series(expressions.translate(OpaqueCalls.operands(call)));
     }
     Expr array = array(call);
-    return add(Generate.Function.ELEMENTS, List.of(array), array.type().element());
+    return add(Generate.Function.ELEMENTS, List.of(array), array.type().member());
   }
 
   /** Returns the position, from 1. */
@@ -82,10 +83,10 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     Expr longest =
         Expressions.call(
             "greatest",
-            arrays.stream().map(array -> Expressions.call("cardinality", array)).toList());
+            arrays.stream().map(array -> Expressions.call(ArrayFunctions.MEMBER_COUNT, array)).toList());
     Expr position = series(List.of(Expressions.number("1"), longest));
     for (int i = 0; i < calls.size(); i++) {
-      row().remember(calls.get(i), Expressions.call("subscript", arrays.get(i), position));
+      row().remember(calls.get(i), Expressions.call(ArrayFunctions.MEMBER, arrays.get(i), position));
     }
     return position;
   }
@@ -103,8 +104,8 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
       if (arguments.size() != 1 || arguments.getFirst().type().element() == null) {
         throw undefined(name, arguments);
       }
-      return arguments.getFirst().type() == Type.INT2VECTOR
-          ? row().computed(Expressions.coerce(arguments.getFirst(), Type.SMALLINT_ARRAY))
+      return arguments.getFirst().type().isVector()
+          ? row().computed(Expressions.coerce(arguments.getFirst(), arguments.getFirst().type().lasting()))
           : arguments.getFirst();
     }
     // A column among the arguments keeps a large result from being folded into the plan.

@@ -17,6 +17,9 @@ public record CallSite(String name, int start, int end, boolean inFrom) {
 
   public static final String VOLATILE_BODY = "pg_volatile_body";
 
+  /** The parser puts this around a function's name and its arguments, if some of them are named. */
+  public static final String NAMED_ARGUMENTS = "named arguments";
+
   /** Returns whether the name is taken by a built-in function that needs no session. */
   public static boolean isBuiltIn(String name) {
     return Expressions.exists(name)

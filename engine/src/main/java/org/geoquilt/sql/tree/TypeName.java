@@ -70,6 +70,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("regnamespace", Type.REGNAMESPACE),
           entry("regproc", Type.REGPROC),
           entry("int2vector", Type.INT2VECTOR),
+          entry("oidvector", Type.OIDVECTOR),
           entry("name", Type.NAME),
           entry("char", Type.CHAR));
 
@@ -156,6 +157,11 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
       throw SqlException.unsupported("a column of type " + resolve().sqlName());
     }
     return resolve();
+  }
+
+  /** Returns the SQL for a type of any length. In SQL, "character" alone has a length of 1. */
+  public static String unlimited(Type type) {
+    return type.sqlName().replaceFirst("^character(?! )", "bpchar");
   }
 
   public boolean exists() {

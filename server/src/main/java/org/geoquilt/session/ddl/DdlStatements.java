@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -423,6 +424,9 @@ public final class DdlStatements {
         rules.add(new TableRule.Comment(comment.column(), comment.text()));
       }
       load.ddl().redefine(table.withRules(rules));
+    } else if (relation instanceof UserFunction function) {
+      context.transaction().keep(comment.text().length());
+      load.ddl().put(function.withComment(comment.text()));
     }
     return new StatementResult.Done("COMMENT");
   }

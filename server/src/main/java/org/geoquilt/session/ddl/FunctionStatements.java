@@ -39,10 +39,11 @@ record FunctionStatements(StatementContext context) {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a function can have at most " + MAX_CHARACTERS + " characters");
     }
-    UserFunction function = new UserFunction(identity(create), create.definition());
+    UserFunction function = declared(create);
     if (!create.restored() && CallSite.isBuiltIn(function.bareName())) {
       throw SqlException.unsupported("overloading the built-in function " + function.bareName());
     }
+    requireNoRival(function);
     context.transaction().keep(create.definition().length());
     load.ddl().put(function);
     try {
@@ -76,24 +77,37 @@ record FunctionStatements(StatementContext context) {
   }
 
   /**
-   * As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights.
+   * As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights and comment.
    */
-  private RelationIdentity identity(Statement.CreateFunction create) {
+  private UserFunction declared(Statement.CreateFunction create) {
     Schema schema = context.creationSchema(create.name(), false);
     String signature = create.name().name();
     if (context.snapshot().namespace().relation(schema.oid(), signature).orElse(null)
         instanceof UserFunction old) {
       checkCanReplace(old, create);
-      return context.rights().current(old).identity();
+      return old.withIdentity(context.rights().current(old).identity()).withDefinition(create.definition(), List.of());
     }
     RelationIdentity identity = context.newIdentity(ObjectClass.FUNCTION, schema, signature);
 
-    return identity.withProtection(
+    return new UserFunction(identity.withProtection(
         identity
             .protection()
             .withGrants(
                 AccessControlList.grant(
-                    identity.protection().grants(), UserFunction.PUBLIC_EXECUTE)));
+                    identity.protection().grants(), UserFunction.PUBLIC_EXECUTE))), create.definition());
+  }
+
+  /** A call is given its defaults before its arguments have types, so their number must decide. */
+  private void requireNoRival(UserFunction function) {
+    FunctionDefinition own = FunctionDefinition.of(function);
+    for (UserFunction other : context.snapshot().namespace().functions(function.schema(), function.bareName())) {
+      FunctionDefinition rival = FunctionDefinition.of(other);
+      if (other.oid() != function.oid()
+          && !(own.defaults().isEmpty() && rival.defaults().isEmpty())
+          && own.arity().isConnected(rival.arity())) {
+        throw SqlException.unsupported("an overload that by a default takes as many arguments as " + other.name());
+      }
+    }
   }
 
   /** The body runs with its callers' rights, so not even a loader may replace another's. */

@@ -54,8 +54,6 @@ record IndexStatements(StatementContext context, RelationNames names) {
           SqlState.WRONG_OBJECT_TYPE, "cannot create index on relation \"" + table.name() + "\"");
     }
     switch (rule) {
-      case TableRule.Key _ when table.view().isPresent() ->
-          throw SqlException.unsupported("a unique index on a materialized view");
       case TableRule.Key key -> Column.positions(table.columns(), key.columns());
       case TableRule.PlainIndex index -> {
         if (index.elements().size() + index.included().size() > MAX_COLUMNS) {

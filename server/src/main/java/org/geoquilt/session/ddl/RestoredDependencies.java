@@ -291,8 +291,7 @@ record RestoredDependencies(RightsEditor editor, PastSnapshot past, SequenceCoun
       return true;
     }
     // The function is stored first, so that one which calls itself ends the recursion.
-    UserFunction dropped = (UserFunction) last;
-    UserFunction function = new UserFunction(identity, dropped.definition(), dropped.sources());
+    UserFunction function = ((UserFunction) last).withIdentity(identity);
     editor.load().ddl().put(function);
     if (function.sources().stream().allMatch(this::ensureExists)) {
       return true;

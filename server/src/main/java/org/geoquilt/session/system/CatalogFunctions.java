@@ -36,7 +36,7 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
           new Constant(1L, Type.BOOLEAN);
       case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
           new Constant(0L, Type.BOOLEAN);
-      case "obj_description" -> relationComment();
+      case "obj_description" -> comment();
       case "col_description" ->
           lookUp(
               Type.TEXT,
@@ -51,9 +51,11 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
           "pg_get_triggerdef",
           "pg_get_partkeydef" ->
           text(null);
+      case "pg_tablespace_location" -> text("");
       case "pg_get_viewdef" -> viewDefinition();
-      case "pg_get_function_arguments", "pg_get_function_identity_arguments" ->
-          lookUp(Type.TEXT, 1, new PgFunctions(database).arguments());
+      case "pg_get_function_arguments" -> lookUp(Type.TEXT, 1, new PgFunctions(database).arguments(true));
+      case "pg_get_function_identity_arguments" ->
+          lookUp(Type.TEXT, 1, new PgFunctions(database).arguments(false));
       case "pg_get_function_result" -> lookUp(Type.TEXT, 1, new PgFunctions(database).results());
       case "pg_get_function_sqlbody" ->
           lookUp(Type.TEXT, 1, new PgFunctions(database).boundBodies());
@@ -108,18 +110,15 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
     };
   }
 
-  /** No other object has a comment, or the OID of a relation. */
-  private Expr relationComment() {
-    return lookUp(
-        Type.TEXT,
-        Math.clamp(arguments.size(), 1, 2),
-        database.tables().stream()
-            .filter(table -> table.comments().containsKey(0L))
-            .map(
-                table ->
-                    arguments.size() > 1
-                        ? row(table.oid(), "pg_class", table.comments().get(0L))
-                        : row(table.oid(), table.comments().get(0L))));
+  /** Only relations and functions have comments, and no two of them share an OID. */
+  private Expr comment() {
+    Stream<Object[]> comments =
+        Stream.concat(
+            database.tables().stream()
+                .filter(table -> table.comments().containsKey(0L))
+                .map(table -> row(table.oid(), "pg_class", table.comments().get(0L))),
+            new PgFunctions(database).commented().map(each -> row(Oids.shown(each.oid()), "pg_proc", each.comment())));
+    return arguments.size() > 1 ? lookUp(Type.TEXT, 2, comments) : lookUp(Type.TEXT, 1, comments.map(each -> row(each[0], each[2])));
   }
 
   private Expr viewDefinition() {

@@ -11,13 +11,13 @@ import org.geoquilt.data.type.TypeModifiers;
 
 /** How PostgreSQL's catalog and protocol describe a type. */
 public final class CatalogType {
-  static final List<Type> ALL = List.of(Type.values());
+  static final List<Type> ALL = Arrays.stream(Type.values()).filter(type -> !type.isMatrix()).toList();
 
   private CatalogType() {}
 
   /** {@code pg_type.typname}. */
   static String name(Type type) {
-    if (type.element() != null && type != Type.INT2VECTOR) {
+    if (type.element() != null && !type.isVector()) {
       return "_" + name(type.element());
     }
     return switch (type) {

@@ -24,8 +24,6 @@ final class EmptyCatalogs {
       pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool;
       pg_init_privs: objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text;
       pg_largeobject_metadata: oid oid, lomowner oid, lomacl _text;
-      pg_opclass: oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid,
-        opcdefault bool;
       pg_operator: oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid,
         oprright oid, oprcode regproc;
       pg_opfamily: oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid;
@@ -45,7 +43,6 @@ final class EmptyCatalogs {
       pg_subscription: oid oid, subdbid oid, subname name, subowner oid, subenabled bool,
         subbinary bool, substream bool, subtwophasestate char, subdisableonerr bool,
         subconninfo text, subslotname name, subsynccommit text, subpublications _text;
-      pg_tablespace: oid oid, spcname name;
       pg_transform: oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid;
       pg_trigger: oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgenabled char,
         tgisinternal bool;

@@ -18,7 +18,7 @@ import org.geoquilt.session.system.PgRelation.Attribute;
 
 /** The SQL standard's views of schemas, tables, columns and constraints. */
 record InformationSchema(SystemCatalog database) {
-  private static final String SCHEMA = "information_schema";
+  static final String SCHEMA = "information_schema";
   private static final String OF_CONSTRAINT =
       """
       constraint_catalog name, constraint_schema name, constraint_name name,
@@ -141,6 +141,10 @@ record InformationSchema(SystemCatalog database) {
     };
   }
 
+  static String dataType(Type type) {
+    return type.element() != null ? "ARRAY" : PgTypes.isOfExtension(type) ? "USER-DEFINED" : type.sqlName();
+  }
+
   /** The standard has no materialised views. */
   private Stream<PgRelation> relations() {
     return database.relations().stream()
@@ -161,7 +165,6 @@ record InformationSchema(SystemCatalog database) {
         attribute.relation().rules().contains(new TableRule.Identity(column.name(), true));
     boolean generated = attribute.isGenerated();
     Precision precision = Precision.of(column);
-    String type = column.type().element() == null ? column.type().sqlName() : "ARRAY";
     return row(
         database.name(),
         attribute.relation().schema(),
@@ -170,7 +173,7 @@ record InformationSchema(SystemCatalog database) {
         attribute.number(),
         generated ? null : PgConstraints.expression(attribute),
         column.notNull() ? "NO" : "YES",
-        column.type().isSpatial() || column.type() == Type.BOX2D ? "USER-DEFINED" : type,
+        dataType(column.type()),
         switch (TypeModifierText.parse(column)) {
           case TypeModifiers.Length length -> length.characters();
           case TypeModifiers.Padded padded -> padded.length().characters();

@@ -1,5 +1,11 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.parser.FunctionGrammar;
+import org.geoquilt.metadata.Oids;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.Function;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,14 +102,34 @@ record OidAliases(SystemCatalog database) {
   }
 
   Expr regproc(Expr given) {
-    List<Known> all =
-        new PgFunctions(database)
-            .names()
-            .map(
-                each ->
-                    new Known(each.oid(), each.shown(), List.of(each.shown(), each.qualified())))
-            .toList();
+    List<Known> all = functions(_ -> List.of(""));
     return cast(given, Type.REGPROC, all, name -> requireFunction(name, all));
+  }
+
+  /** Returns the OID of a function that is given by that, or by its name and parameters' types. */
+  Expr ofSignature(Expr given) {
+    List<Known> all =
+        functions(
+            types -> Stream.of(",", ", ").map(comma -> types.stream().map(Type::sqlName).collect(Collectors.joining(comma, "(", ")"))).toList());
+    return Expressions.cast(cast(given, Type.REGPROC, all, this::requireSignature), Type.OID);
+  }
+
+  private long requireSignature(String text) {
+    TableName signature = FunctionGrammar.signature(new Tokens(Lexer.tokens(text)));
+    return database.names().find(signature).map(function -> Oids.shown(function.oid()))
+        .orElseThrow(() -> SqlException.unsupported("the function " + text + ", which pg_proc does not list,"));
+  }
+
+  private List<Known> functions(Function<List<Type>, List<String>> endings) {
+    return new PgFunctions(database)
+        .names()
+        .map(
+            each ->
+                new Known(
+                    each.oid(),
+                    each.shown(),
+                    endings.apply(each.parameters()).stream().flatMap(end -> Stream.of(each.shown() + end, each.qualified() + end)).toList()))
+        .toList();
   }
 
   private static long requireFunction(String name, List<Known> all) {

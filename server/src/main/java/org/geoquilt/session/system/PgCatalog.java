@@ -1,5 +1,7 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.metadata.Oids;
+import com.google.common.collect.Streams;
 import static org.geoquilt.session.system.SystemView.row;
 
 import java.util.List;
@@ -34,7 +36,7 @@ record PgCatalog(SystemCatalog database) {
             "pg_class",
             """
             oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0,
-            relowner oid, relam oid, reltablespace oid=0, relpages int4=0, reltuples float4,
+            relowner oid, relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4,
             reltoastrelid oid=0, relhasindex bool, relisshared bool=f, relpersistence char,
             relkind char, relnatts int2, relchecks int2, relhasrules bool=f,
             relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool,
@@ -68,11 +70,15 @@ record PgCatalog(SystemCatalog database) {
             "pg_database",
             """
             oid oid=5, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c,
-            datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0,
+            datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=1663,
             datcollate text=C, datctype text=C, daticulocale text=null, datacl _text=null,
             datfrozenxid oid=0, datminmxid oid=0, datcollversion text=null
             """,
             () -> Stream.<Object[]>of(row(database.name()))),
+        view(
+            "pg_tablespace",
+            "oid oid=1663, spcname name, spcowner oid=10, spcacl _text=null, spcoptions _text=null",
+            () -> Stream.<Object[]>of(row("pg_default"))),
         view(
             "pg_tables",
             "schemaname name, tablename name, tableowner name, rowsecurity bool",
@@ -108,8 +114,9 @@ record PgCatalog(SystemCatalog database) {
             CatalogOids.NAMESPACE,
             0,
             "standard public schema");
-    return Stream.concat(
+    return Streams.concat(
         Stream.<Object[]>of(ofPublic),
+        new PgFunctions(database).commented().map(each -> row(Oids.shown(each.oid()), CatalogOids.PROCEDURE, 0, each.comment())),
         database.tables().stream()
             .flatMap(
                 table ->
@@ -151,6 +158,7 @@ record PgCatalog(SystemCatalog database) {
         database.oidOfSchema(relation.schema()),
         rights().owner(relation.oid()),
         method,
+        relation.kind().equals("v") ? 0 : relation.oid(),
         mayCount(relation) ? (double) (float) relation.rows() : -1.0,
         !relation.indexRules().isEmpty(),
         relation.isTemporary() ? "t" : "p",

@@ -1,11 +1,12 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.plan.PlanBuilder;
+import java.util.Collections;
+import com.google.common.base.Strings;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.base.Joiner;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +43,12 @@ record PgFunctions(SystemCatalog database) {
             "pg_proc",
             """
             oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char=f,
-            proretset bool, pronargs int2, prorettype oid, proargtypes text, proacl _text,
+            proretset bool, pronargs int2, prorettype oid, proargtypes oidvector, proacl _text,
             provolatile char, proisstrict bool, prosrc text, probin text=null, prosecdef bool=f,
             proconfig _text=null, procost float4=100, prorows float4=0, proleakproof bool=f,
-            protrftypes _oid=null, proparallel char=u, prosupport regproc=0
+            protrftypes _oid=null, proparallel char=u, prosupport regproc=0,
+            provariadic oid=0, pronargdefaults int2, proargdefaults text, proargnames _text,
+            proargmodes _text, proallargtypes _oid
             """,
             () ->
                 Streams.concat(
@@ -65,29 +68,29 @@ record PgFunctions(SystemCatalog database) {
   }
 
   /** A function of {@code pg_proc}, as a {@code regproc} shows it and with its schema. */
-  record Named(long oid, String shown, String qualified) {}
+  record Named(long oid, String shown, String qualified, List<Type> parameters) {}
 
   Stream<Named> names() {
     return Streams.concat(
-        Stream.of(named(PgTypes.POSTGIS_VERSION_OID, TableName.PUBLIC, "postgis_version")),
+        Stream.of(named(PgTypes.POSTGIS_VERSION_OID, TableName.PUBLIC, "postgis_version", List.of())),
         PgTypes.functions().entrySet().stream()
-            .map(each -> named(each.getKey(), Schema.PG_CATALOG, each.getValue())),
+            .map(each -> named(each.getKey(), Schema.PG_CATALOG, each.getValue(), List.of())),
         all()
             .map(
                 each ->
                     named(
                         Oids.shown(each.oid()),
                         database.namespace().schemaOf(each).name(),
-                        each.bareName())));
+                        each.bareName(), FunctionDefinition.of(each).parameterTypes())));
   }
 
-  private static Named named(long oid, String schema, String name) {
+  private static Named named(long oid, String schema, String name, List<Type> parameters) {
     String bare = Quoting.nameIfNeeded(name);
     String qualified = Quoting.nameIfNeeded(schema) + "." + bare;
     return new Named(
         oid,
         List.of(Schema.PG_CATALOG, TableName.PUBLIC).contains(schema) ? bare : qualified,
-        qualified);
+        qualified, parameters);
   }
 
   Stream<UserFunction> all() {
@@ -104,17 +107,19 @@ record PgFunctions(SystemCatalog database) {
         false,
         0,
         Type.TEXT.oid(),
-        "",
+        List.of(),
         null,
         "i",
         false,
-        name);
+        name, 0, null, null, null, null);
   }
 
   private Object[] describe(UserFunction function) {
     long oid = Oids.shown(function.oid());
     FunctionDefinition definition = FunctionDefinition.of(function);
     PrivilegeViews rights = new PrivilegeViews(database);
+    List<Column> all = PlanBuilder.concat(definition.parameters(), definition.outputs());
+    boolean hasOutputs = !definition.outputs().isEmpty();
     return row(
         oid,
         function.bareName(),
@@ -123,21 +128,42 @@ record PgFunctions(SystemCatalog database) {
         SQL_LANGUAGE,
         definition.returnsSet(),
         definition.parameters().size(),
-        (definition.results().size() == 1 ? definition.results().getFirst().type() : Type.RECORD)
-            .oid(),
-        Joiner.on(' ').join(Lists.transform(definition.parameterTypes(), Type::oid)),
+        definition.resultType().oid(),
+        typeOids(definition.parameters()),
         // For a function, a list of NULL would mean that everybody may call it.
         Objects.requireNonNullElse(rights.acl(oid), PrivilegeViews.ownersAcl(function)),
         definition.volatility().substring(0, 1),
         definition.strict(),
-        Token.written(definition.body()));
+        Token.written(definition.body()),
+        definition.defaults().size(),
+        Strings.emptyToNull(String.join(", ", definition.defaults())),
+        all.stream().allMatch(each -> each.name().isEmpty()) ? null : all.stream().map(Column::name).toList(),
+        hasOutputs
+            ? PlanBuilder.concat(Collections.nCopies(definition.parameters().size(), "i"), Collections.nCopies(definition.outputs().size(), "t"))
+            : null,
+        hasOutputs ? typeOids(all) : null);
+  }
+
+  private static List<Long> typeOids(List<Column> columns) {
+    return columns.stream().map(column -> (long) column.type().oid()).toList();
+  }
+
+  Stream<UserFunction> commented() {
+    return all().filter(each -> !each.comment().isEmpty());
   }
 
   /** Returns each function's oid with the value of {@code pg_get_function_arguments}. */
-  Stream<Object[]> arguments() {
-    return all()
-        .map(
-            each -> row(Oids.shown(each.oid()), written(FunctionDefinition.of(each).parameters())));
+  Stream<Object[]> arguments(boolean withDefaults) {
+    return all().map(each -> row(Oids.shown(each.oid()), arguments(FunctionDefinition.of(each), withDefaults)));
+  }
+
+  private static String arguments(FunctionDefinition definition, boolean withDefaults) {
+    return Streams.mapWithIndex(
+            definition.parameters().stream(),
+            (parameter, at) ->
+                written(List.of(parameter))
+                    + definition.defaultOf((int) at).filter(_ -> withDefaults).map(value -> " DEFAULT " + value).orElse(""))
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns each function's oid with the value of {@code pg_get_function_result}. */

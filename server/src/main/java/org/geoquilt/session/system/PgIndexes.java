@@ -1,5 +1,7 @@
 package org.geoquilt.session.system;
 
+import java.util.LinkedHashMap;
+import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.session.system.SystemView.row;
 
@@ -28,6 +30,26 @@ record PgIndexes(SystemCatalog database) {
 
   private static final List<String> OPTION_KEYWORDS =
       List.of("collate", "asc", "desc", "nulls", "first", "last");
+
+  /** PostgreSQL gives its own operator classes OIDs from here on. */
+  private static final long FIRST_CLASS_OID = 10_000;
+
+  /** Tile servers tell a spatial index by the name of its operator class. */
+  private record OperatorClass(String method, String name, boolean isDefault) {
+    static OperatorClass of(String method, PlainIndex.Element element, Type type) {
+      String usual =
+          switch (type) {
+            case GEOMETRY, GEOGRAPHY ->
+                "%s_%s%s_ops%s".formatted(method, type.sqlName(), method.equals("brin") ? "_inclusion" : "",
+                    type == Type.GEOMETRY && method.matches("gist|spgist|brin") ? "_2d" : "");
+            case VARCHAR -> "text_ops";
+            default -> CatalogType.name(type) + "_ops";
+          };
+      String name =
+          Lexer.tokens(element.options()).stream().map(Token::text).filter(word -> word.contains("_ops")).findFirst().orElse(usual);
+      return new OperatorClass(method, name, name.equals(usual));
+    }
+  }
 
   /** An index of a table. */
   record Listed(PgRelation table, TableRule.Indexed rule) {
@@ -65,6 +87,13 @@ record PgIndexes(SystemCatalog database) {
       return PgIndexes.definition(rule, table.qualifiedName());
     }
 
+    private Stream<OperatorClass> operatorClasses() {
+      return Streams.zip(
+          shape(rule).elements().stream(),
+          relation().columns().stream(),
+          (element, column) -> OperatorClass.of(shape(rule).method(), element, column.type()));
+    }
+
     private List<PlainIndex.Element> allElements() {
       return PlanBuilder.concat(shape(rule).elements(), elements(shape(rule).included()));
     }
@@ -93,11 +122,21 @@ record PgIndexes(SystemCatalog database) {
             """
             indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool,
             indisprimary bool, indisclustered bool=f, indisvalid bool=t, indisreplident bool=f,
-            indkey int2vector, indclass _oid=null, indoption int2vector, indexprs text,
+            indkey int2vector, indclass oidvector, indoption int2vector, indexprs text,
             indpred text, indnullsnotdistinct bool=f, indisexclusion bool=f, indimmediate bool=t,
             indisready bool=t
             """,
-            () -> all().map(PgIndexes::index)),
+            () -> {
+              Map<OperatorClass, Long> classes = operatorClasses();
+              return all().map(index -> index(index, classes));
+            }),
+        new SystemView(
+            "pg_catalog",
+            "pg_opclass",
+            "oid oid, opcmethod oid, opcname name, opcnamespace oid=11, opcowner oid=10, opcdefault bool",
+            () ->
+                operatorClasses().entrySet().stream()
+                    .map(each -> row(each.getValue(), METHOD_OIDS.get(each.getKey().method), each.getKey().name, each.getKey().isDefault))),
         new SystemView(
             "pg_catalog",
             "pg_indexes",
@@ -113,6 +152,13 @@ record PgIndexes(SystemCatalog database) {
                                 it.definition()))));
   }
 
+  /** Numbers the operator classes that some index has. */
+  private Map<OperatorClass, Long> operatorClasses() {
+    Map<OperatorClass, Long> oids = new LinkedHashMap<>();
+    all().flatMap(Listed::operatorClasses).forEach(each -> oids.putIfAbsent(each, FIRST_CLASS_OID + oids.size()));
+    return oids;
+  }
+
   Stream<Listed> all() {
     return of(database.tables());
   }
@@ -122,7 +168,7 @@ record PgIndexes(SystemCatalog database) {
         .flatMap(table -> table.indexRules().stream().map(rule -> new Listed(table, rule)));
   }
 
-  private static Object[] index(Listed index) {
+  private static Object[] index(Listed index, Map<OperatorClass, Long> classes) {
     PlainIndex shape = shape(index.rule);
     String expressions =
         shape.elements().stream()
@@ -137,6 +183,7 @@ record PgIndexes(SystemCatalog database) {
         index.rule instanceof TableRule.Key,
         index.rule instanceof TableRule.Key key && key.primary(),
         index.allElements().stream().map(index::number).toList(),
+        index.operatorClasses().map(classes::get).toList(),
         shape.elements().stream().map(PgIndexes::orderFlags).toList(),
         expressions.isEmpty() ? null : expressions,
         shape.predicate().isEmpty() ? null : compact(shape.predicate()));

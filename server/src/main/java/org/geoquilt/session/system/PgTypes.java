@@ -54,7 +54,10 @@ record PgTypes(SystemCatalog database) {
         new SystemView(
             Schema.PG_CATALOG,
             "pg_collation",
-            "oid oid, collname name, collnamespace oid=11, collowner oid=10, collencoding int4=-1",
+            """
+            oid oid, collname name, collnamespace oid=11, collowner oid=10, collencoding int4=-1,
+            collprovider char=c, collisdeterministic bool=t
+            """,
             () -> Stream.<Object[]>of(row(C_COLLATION_OID, "C"))));
   }
 
@@ -68,7 +71,7 @@ record PgTypes(SystemCatalog database) {
   }
 
   private static boolean isArray(Type type) {
-    return type.element() != null && type != Type.INT2VECTOR;
+    return type.element() != null && !type.isVector();
   }
 
   /** Returns a {@code regproc}. PostgreSQL's oldest types have no underscore in these names. */
@@ -90,7 +93,7 @@ record PgTypes(SystemCatalog database) {
                     Type.DOUBLE,
                     Type.BYTEA,
                     Type.OID,
-                    Type.INT2VECTOR,
+                    Type.INT2VECTOR, Type.OIDVECTOR,
                     Type.UNKNOWN)
                 .contains(type);
     List<Conversion> all = List.of(Conversion.values());

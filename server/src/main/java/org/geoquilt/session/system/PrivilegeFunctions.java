@@ -36,6 +36,12 @@ import org.geoquilt.sql.translator.Placeholders;
 record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
   private static final String GRANT_OPTION = " with grant option";
 
+  /** Tools ask about PostgreSQL's predefined roles. Here only administrators have their rights. */
+  private static final Set<String> ROLES_OF_POSTGRESQL =
+      Set.of("pg_checkpoint", "pg_database_owner", "pg_execute_server_program", "pg_monitor", "pg_read_all_data",
+          "pg_read_all_settings", "pg_read_all_stats", "pg_read_server_files", "pg_signal_backend",
+          "pg_stat_scan_tables", "pg_write_all_data", "pg_write_server_files");
+
   /** One of the privileges that a call asks about. It is enough to have any of them. */
   private record Question(Privilege privilege, boolean toGrant) {}
 
@@ -51,6 +57,7 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
       case "has_any_column_privilege" ->
           forRole(2, role -> onRelation(role, Privilege.OF_COLUMNS, Authority.ANY_COLUMN));
       case "has_column_privilege" -> forRole(3, this::onColumn);
+      case "has_function_privilege" -> forRole(2, this::onFunction);
       case "pg_has_role" -> forRole(2, this::onRole);
       case "row_security_active" ->
           forRelation(
@@ -129,6 +136,9 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
   private Expr onRole(Authority member) {
     List<String> kinds = words();
     Expr key = nameOrOid(fromEnd(2));
+    if (key instanceof Expr.Constant(String name, Type _) && ROLES_OF_POSTGRESQL.contains(name)) {
+      return new Expr.Constant(SystemView.box(member.holds(Role.ADMINISTRATOR)), Type.BOOLEAN);
+    }
     return lookUp(
         key,
         Maps.transformValues(
@@ -176,6 +186,15 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
             answers.put(
                 key.type() == Type.OID ? oid : name, has(role, questions, oid, name, Grant.WHOLE)));
     return lookUp(key, answers, Type.BOOLEAN);
+  }
+
+  private Expr onFunction(Authority role) {
+    List<Question> questions = questions(ObjectClass.FUNCTION.privileges());
+    Map<Long, Boolean> answers = new LinkedHashMap<>();
+    new PgFunctions(database)
+        .names()
+        .forEach(each -> answers.put(each.oid(), has(role, questions, each.oid(), Schema.PG_CATALOG, Grant.WHOLE)));
+    return lookUp(new OidAliases(database).ofSignature(fromEnd(2)), answers, Type.BOOLEAN);
   }
 
   private Expr onRelation(Authority role, List<Privilege> possible, int column) {
@@ -258,7 +277,7 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
                         : role.has(question.privilege, object.get(), column)
                     : role.holds(Role.ADMINISTRATOR)
                         || (!question.toGrant
-                            && Set.of(Privilege.SELECT, Privilege.USAGE)
+                            && Set.of(Privilege.SELECT, Privilege.USAGE, Privilege.EXECUTE)
                                 .contains(question.privilege)
                             && (!schema.equals("system") || role.holds(Role.READER))));
   }

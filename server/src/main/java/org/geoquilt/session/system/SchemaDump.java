@@ -133,6 +133,10 @@ public record SchemaDump(
         orStored(() -> FunctionText.current(function, namespace), function)
             .createStatement(namespace);
     rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
+    if (!function.comment().isEmpty()) {
+      String comment = "COMMENT ON FUNCTION %s IS %s".formatted(function.sqlSignature(namespace), Quoting.literal(function.comment()));
+      rows.add(row(rows.size(), "comment", dumpedName(function, namespace).listed(), comment, null));
+    }
   }
 
   /** An earlier release may have stored a text that this one refuses. It must stop no backup. */

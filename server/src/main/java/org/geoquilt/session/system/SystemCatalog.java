@@ -82,6 +82,7 @@ public final class SystemCatalog {
     views.addAll(new PgSequences(this, counters).views());
     views.addAll(new PgTypes(this).views());
     views.addAll(new PgFunctions(this).views());
+    views.addAll(new RoutineViews(this).views());
     views.addAll(new PgViews(this).views());
     views.add(new PgDependencies(this).view());
     views.addAll(EmptyCatalogs.VIEWS);
@@ -117,6 +118,10 @@ public final class SystemCatalog {
 
   String name() {
     return name;
+  }
+
+  NameResolver names() {
+    return names;
   }
 
   GatewayServices services() {

@@ -23,6 +23,12 @@ import org.geoquilt.runtime.HeapGuard;
 
 /** Functions of arrays, defined once for each array type. */
 public final class ArrayFunctions {
+  /** The number of an array's elements, or of a matrix's rows. */
+  public static final String MEMBER_COUNT = "$member_count";
+
+  /** One of those, by its position. */
+  public static final String MEMBER = "$member";
+
   private static final int BOXED_BYTES = 32;
 
   private ArrayFunctions() {}
@@ -43,9 +49,13 @@ public final class ArrayFunctions {
         .returns(INTEGER_ARRAY, ArrayFunctions::series);
     registry.define("boolout", BOOLEAN).returns(TEXT, row -> TextFormat.print(BOOLEAN, row.get(0)));
     for (Type type : Type.values()) {
-      if (type.element() != null && type != Type.INT2VECTOR) {
+      if (type.element() != null && !type.isVector()) {
         define(registry, type, type.element());
         defineEditing(registry, type, type.element());
+      }
+      if (type.member() != null && !type.isVector()) {
+        registry.define(MEMBER_COUNT, type).returns(INTEGER, row -> row.array(0).size());
+        registry.define(MEMBER, type, INTEGER).returns(type.member(), row -> at(row.array(0), row.integer(1)));
       }
     }
   }

@@ -47,7 +47,7 @@ public final class JsonConstructors {
         .optional(TEXT, INTEGER)
         .returns(TEXT, JsonConstructors::feature);
     for (Type type : Type.values()) {
-      if (type.element() != null) {
+      if (type.shown().element() != null) {
         registry.define("array_to_json", type).returns(JSON, row -> json(type, row.get(0)));
       }
     }
@@ -55,7 +55,7 @@ public final class JsonConstructors {
     define(
         registry,
         "json_agg",
-        row -> row.get(0) == null ? null : list(row.types().getFirst().element(), row.array(0)));
+        row -> row.get(0) == null ? null : list(row.types().getFirst().member(), row.array(0)));
     define(registry, "json_object_agg", row -> row.get(0) == null ? null : pairs(row.array(0)));
   }
 
@@ -101,7 +101,7 @@ public final class JsonConstructors {
   private static String list(Type element, List<?> values) {
     StringBuilder out = new StringBuilder("[");
     for (Object value : values) {
-      String comma = value != null && element == Type.RECORD ? ", \n " : ", ";
+      String comma = value instanceof List<?> ? ", \n " : ", ";
       out.append(out.length() > 1 ? comma : "").append(json(element, value));
     }
     return out.append(']').toString();
@@ -153,7 +153,7 @@ public final class JsonConstructors {
     }
     if (value instanceof List<?> elements) {
       return elements.stream()
-          .map(each -> json(type.element(), each))
+          .map(each -> json(type.member(), each))
           .collect(Collectors.joining(",", "[", "]"));
     }
     String text =

@@ -74,7 +74,7 @@ public final class GeometryAccessors {
         "st_isring",
         BOOLEAN,
         shape -> !shape.isEmpty() && ShapeChecks.line(shape).isClosed() && isSimple(shape));
-    define(registry, "st_npoints", INTEGER, Geometry::getNumPoints);
+    define(registry, "st_npoints", INTEGER, Geometries::vertexCount);
     define(
         registry,
         "st_nrings",
@@ -121,7 +121,7 @@ public final class GeometryAccessors {
         registry,
         "st_numpoints",
         INTEGER,
-        shape -> shape instanceof LineString ? shape.getNumPoints() : null);
+        shape -> shape instanceof LineString ? Geometries.vertexCount(shape) : null);
     define(
         registry,
         "st_numinteriorrings st_numinteriorring",
@@ -195,8 +195,8 @@ public final class GeometryAccessors {
 
   /** Counted from 1, or from -1 at the end. */
   private static Geometry vertex(Geometry shape, long number) {
-    long index = number < 0 ? shape.getNumPoints() + number : number - 1;
-    return shape instanceof LineString line && index >= 0 && index < line.getNumPoints()
+    long index = number < 0 ? Geometries.vertexCount(shape) + number : number - 1;
+    return shape instanceof LineString line && index >= 0 && index < Geometries.vertexCount(line)
         ? ShapeBuilders.pointAt(
             Geometries.vertexAsGiven(line.getCoordinateSequence(), (int) index), line)
         : null;

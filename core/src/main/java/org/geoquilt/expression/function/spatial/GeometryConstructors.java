@@ -325,7 +325,7 @@ public final class GeometryConstructors {
     return pieces.isEmpty()
         ? null
         : dimensions.mark(
-            Geometries.line(pieces.getFirst().getFactory(), Geometries.vertices(path, dimensions)));
+            Geometries.path(pieces.getFirst().getFactory(), Geometries.vertices(path, dimensions)));
   }
 
   private static Geometry polygon(Arguments row) {

@@ -1,5 +1,7 @@
 package org.geoquilt.expression.function.text;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
 import java.util.Objects;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.data.type.Type;
@@ -24,6 +26,14 @@ public final class CatalogValueFunctions {
     registry
         .define("subscript", Type.NAME, Type.INTEGER)
         .returns(Type.CHAR, row -> characterAt(row.text(0), (int) row.integer(1)));
+    registry
+        .define("oidvectortypes", Type.OID_ARRAY)
+        .returns(
+            Type.TEXT,
+            row ->
+                row.array(0).stream()
+                    .map(oid -> Optional.ofNullable((Long) oid).flatMap(known -> Type.withOid(known.intValue())).map(Type::sqlName).orElse("???"))
+                    .collect(Collectors.joining(", ")));
     registry
         .defineSet("pg_options_to_table", Type.TEXT_ARRAY)
         .returns(

@@ -1,5 +1,6 @@
 package org.geoquilt.expression.function.text;
 
+import org.geoquilt.data.type.Type;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
@@ -25,8 +26,10 @@ import org.geoquilt.runtime.HeapGuard;
 
 /** LIKE, SIMILAR TO and regular expressions, which all run on {@link Regex} in linear time. */
 public final class PatternFunctions {
-  /** Where regexp_replace, which alone knows the flag g, has its flags. */
+  /** Where regexp_replace has its flags. */
   private static final int REPLACE_FLAGS = 3;
+
+  private static final int STRING_BYTES = 64;
 
   private PatternFunctions() {}
 
@@ -69,6 +72,10 @@ public final class PatternFunctions {
             TEXT_ARRAY,
             () -> matching(alphabet, 2, (_, match) -> match.find() ? groups(match) : null));
     registry
+        .defineSet(alphabet.variantOf("regexp_matches"), TEXT, TEXT)
+        .optional(TEXT)
+        .remembers(Type.TEXT_MATRIX, () -> matching(alphabet, 2, true, PatternFunctions::matches));
+    registry
         .define(alphabet.variantOf("regexp_count"), TEXT, TEXT)
         .remembers(INTEGER, () -> matching(alphabet, 2, (_, match) -> count(match)));
     registry
@@ -82,7 +89,7 @@ public final class PatternFunctions {
     registry
         .define(alphabet.variantOf("regexp_replace"), TEXT, TEXT, TEXT)
         .optional(TEXT)
-        .remembers(TEXT, () -> matching(alphabet, REPLACE_FLAGS, PatternFunctions::replace));
+        .remembers(TEXT, () -> matching(alphabet, REPLACE_FLAGS, true, PatternFunctions::replace));
   }
 
   private static void test(
@@ -100,14 +107,23 @@ public final class PatternFunctions {
             });
   }
 
-  /** A body whose first argument is the text, its second the pattern, and another any flags. */
   private static BoxedCall.Body matching(
       Alphabet alphabet, int flagsAt, BiFunction<Arguments, Regex, Object> use) {
+    return matching(alphabet, flagsAt, false, use);
+  }
+
+  /**
+   * A body whose first argument is the text, its second the pattern, and another any flags.
+   *
+   * @param repeats whether the function knows the flag g
+   */
+  private static BoxedCall.Body matching(
+      Alphabet alphabet, int flagsAt, boolean repeats, BiFunction<Arguments, Regex, Object> use) {
     LastValueCache<List<String>, Regex> patterns =
         new LastValueCache<>(key -> new Regex(key.getFirst(), key.getLast(), alphabet));
     return row -> {
       String flags = row.text(flagsAt, "");
-      String options = flagsAt == REPLACE_FLAGS ? flags.replace("g", "") : flags;
+      String options = repeats ? flags.replace("g", "") : flags;
       return use.apply(row, patterns.of(List.of(row.text(1), options)).in(row.text(0)));
     };
   }
@@ -177,6 +193,17 @@ public final class PatternFunctions {
     return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
         .mapToObj(match::group)
         .toList();
+  }
+
+  private static List<List<String>> matches(Arguments row, Regex match) {
+    List<List<String>> found = new ArrayList<>();
+    boolean all = row.text(2, "").contains("g");
+    HeapGuard guard = new HeapGuard();
+    while ((all || found.isEmpty()) && match.find()) {
+      found.add(groups(match));
+      guard.took((match.groupCount() + 1L) * (STRING_BYTES + match.end() - match.start()));
+    }
+    return found;
   }
 
   private static int count(Regex match) {

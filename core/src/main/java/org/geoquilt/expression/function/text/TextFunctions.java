@@ -93,7 +93,7 @@ public final class TextFunctions {
   private static void defineConcatenation(FunctionRegistry registry) {
     registry.define("||", TEXT, TEXT).returns(TEXT, row -> row.text(0) + row.text(1));
     for (Type type : Type.values()) {
-      if (!type.isString() && type != UNKNOWN && type.element() == null) {
+      if (!type.isString() && type != UNKNOWN && type.shown().element() == null) {
         registry
             .define("||", TEXT, type)
             .returns(TEXT, row -> row.text(0) + Casts.convert(row.get(1), type, TEXT));

@@ -24,7 +24,7 @@ public final class ShapeBuilders {
   public static Geometry lineLike(Geometry like, List<Coordinate> path) {
     Dimensions dimensions = Dimensions.of(like);
     return dimensions.mark(
-        Geometries.line(like.getFactory(), Geometries.vertices(path, dimensions)));
+        Geometries.path(like.getFactory(), Geometries.vertices(path, dimensions)));
   }
 
   /** Of the same kind and dimensions. */
