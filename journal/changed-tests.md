@@ -571,3 +571,10 @@ That compares one run of ea273109 with seven later ones, from adb9e261 on. Nobod
 
 `ReleaseNoticesTest` went with the resending that it tested. `OrphanedShufflesTest` asks the same of the rule that replaces it: a worker that was cut off for three calls drops the files of both ended queries.
 **`SpareCoresTest` became `BacklogTest`.** It tested `SpareCores.both`, which `Backlog` has replaced. The new test also demands that each step runs once, and that a failure reaches the owner after the other steps have run.
+
+## Connectors
+
+Nobody else has judged these yet.
+
+- `faults/cases/try-statements` expected 0A000 for a parameter with `DEFAULT 1`, which now works. It expects the same for `DEFAULT random()`.
+- `KnownDifferences`: stricter. It no longer excuses a refused line of one point.

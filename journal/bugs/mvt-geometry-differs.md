@@ -17,3 +17,6 @@
 
 **Left.** In the examples that were read, the rest have rings that cross or touch themselves once they are rounded, and the two libraries join the pieces differently. PostGIS 3.3 and 3.6 agree on them, so the bug stays open, and `testRingThatCrossesItselfHasTheSameVertices` is expected to fail.
 A point beside an empty polygon is still kept.
+
+**How large the rest is.** Of 3,000 polygons, most of them a few units wide, 338 differ: 96 only in vertices along straight edges, and 69 of the 2,252 valid ones in their area. No difference holds a circle with a radius of one unit.
+PostGIS gave each of them one answer wherever its ring began, so this is a true difference. To remove it would take a copy of the sweep of PostGIS's clipper, Wagyu, with the order in which it meets crossings. That was not tried, and the manual states the tolerance.

@@ -22,4 +22,10 @@ All five cases of `testSampleInACorrelatedSubqueryIsDrawnForEachOuterRowAndRowOf
 
 **Cost.** A sampled side in a correlated subquery is a computed side, and so has no stored index.
 
-**Left.** Pairs still draw if the sample is made by `gen_random_uuid()`, or lies in a subquery that is correlated across two levels. Neither has a test.
+**A fifth cause.** Only `random()` got seeds, and only if the outer rows were not correlated themselves. Now `gen_random_uuid()` and `ST_GeneratePoints` are made from the hashed number, and any other draw there is refused.
+Across two levels, the seed of each middle row is hashed with a draw for the outer one. `ST_GeneratePoints` was drawn for pairs in any join, also without a subquery, since `VolatileTerms` did not list it.
+
+Of 20 forms, seven drew for pairs. Five are now right. Two scalar subqueries within scalar subqueries give 0A000, as nine of their like did already: their seeds would have to pass through a `DependentJoin`, which runs its outer query twice.
+The tests are in `SmallDifferencesTest`.
+
+**Wrong guess.** PostgreSQL was expected to draw a new sample for each outer row. It did so in 2 of 19 forms, and else probably keeps the hash table of the sampled side. So only "all partners or none" is its answer.

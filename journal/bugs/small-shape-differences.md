@@ -27,4 +27,11 @@ A refusal would stop the ordinary clipping of shapes with heights.
 | `ST_OffsetCurve` | The versions disagree on 169 of 300 lines | All 300 are those of 3.3 |
 | `ST_ConcaveHull` | The versions disagree on 15 of 1,100 sets, mostly of over 50 points | All 15 are those of 3.6. Nine others differ from both, of which eight have holes allowed or lie on a lattice, where edges tie |
 
-The cause of those nine was not looked for. The hull is JTS's, and GEOS's is a port of it.
+**The holes of a concave hull.** With holes allowed, 26 of 600 sets in general position differed from both versions. No two rings may touch, so the first hole to grow takes vertices from the others.
+JTS begins with the largest triangle, and GEOS with the smallest that is large enough. JTS's order cannot be changed from outside, so `HullHoles` cuts the holes into JTS's outline.
+Now all 1,800 sets in general position, with and without holes, give the hull of 3.6. The last statement of the transcript `scalars.sql` tests it.
+
+On a lattice, where edges tie and four points share a circle, 97 of 600 differ from both. For 92 of those, PostGIS gives the mirrored set another hull than the mirror image.
+
+**`ST_Subdivide` of polygons with holes** gives the pieces of 3.3 for 983 of 1,000. The 113 [that were counted earlier](subdivide-makes-other-pieces.md) were against 3.6, which itself differs from 3.3 for 127.
+For 15 of the other 17, PostGIS gives other pieces if a ring begins elsewhere or runs the other way. So it does for the polygon of `testSubdivideKeepsTheVertexWhereAHoleTouchesTheCut`: 15 and 14 vertices, or 14 and 14.

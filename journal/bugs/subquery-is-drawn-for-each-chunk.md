@@ -13,6 +13,9 @@
 | run it while the statement is first planned, as a volatile `WITH` query is | Not built. It would draw a number even if no row conflicts |
 | **replace it in the translator, before decorrelation** | Chosen |
 
-**Cost.** Such an upsert runs one more query. The rows of an `IN` or `ARRAY` count against the user's memory. A subquery inside a view or a policy that `DO UPDATE` reads is still run for each chunk, and a statement that runs again after a wait draws again.
+**Cost.** Such an upsert runs one more query. The rows of an `IN` or `ARRAY` count against the user's memory. A statement that runs again after a wait draws again.
+
+**Views and policies.** Their bindings did not inherit the replacement, so a subquery in one was still drawn for each chunk. So was that of a `WITH CHECK`, for each batch of any change or `COPY`.
+`InitPlans` now belongs to the statement, and keeps rows for each part that is planned again.
 
 **Test.** `InitPlansTest`.

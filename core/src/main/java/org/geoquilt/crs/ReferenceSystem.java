@@ -67,7 +67,10 @@ public final class ReferenceSystem {
     return CrsTables.referenceSystem(srid);
   }
 
-  /** From a code such as {@code EPSG:4326} or {@code OGC:CRS84}, its URN or URL, or from a PROJ string. */
+  /**
+   * From a code such as {@code EPSG:4326} or {@code OGC:CRS84}, its URN or URL, or from a PROJ
+   * string.
+   */
   public static ReferenceSystem of(String definition) {
     Matcher code = CODE.matcher(definition);
     if (code.matches()) {

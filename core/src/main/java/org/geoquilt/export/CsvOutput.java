@@ -26,6 +26,9 @@ public final class CsvOutput implements RowWriter {
   public static final ImmutableList<String> GEOMETRY_NAMES =
       ImmutableList.of("wkt", "geom", "geometry", "the_geom", "wkb_geometry");
 
+  /** This stands before a geometry without an SRID, which a load would else take for degrees. */
+  public static final String NO_SYSTEM = "SRID=0;";
+
   private final List<Column> columns;
   private final int geometry;
   private final CsvWriter csv;
@@ -106,6 +109,8 @@ public final class CsvOutput implements RowWriter {
       case null -> null;
       case Geometry shape when at == geometry && shape.getSRID() == Geometries.WGS_84 ->
           RowWriter.text(type, shape);
+      case Geometry shape when at == geometry && shape.getSRID() == 0 && !shape.isEmpty() ->
+          NO_SYSTEM + RowWriter.text(type, shape);
       case Long truth when type == Type.BOOLEAN -> String.valueOf(truth != 0);
       default -> RowWriter.textWithSystem(type, value);
     };

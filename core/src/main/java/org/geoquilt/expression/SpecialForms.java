@@ -43,7 +43,8 @@ final class SpecialForms {
           Map.entry("in", operands -> withFirstOnce(operands, SpecialForms::in)),
           Map.entry("array", SpecialForms::array),
           Map.entry(
-              "pg_typeof", values -> new Expr.Constant(values.getFirst().type().shown().sqlName(), TEXT)));
+              "pg_typeof",
+              values -> new Expr.Constant(values.getFirst().type().shown().sqlName(), TEXT)));
 
   private SpecialForms() {}
 

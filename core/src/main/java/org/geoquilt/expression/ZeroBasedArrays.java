@@ -1,8 +1,8 @@
 package org.geoquilt.expression;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import org.geoquilt.data.type.Type;
@@ -10,8 +10,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
 
 /**
- * Calls on an {@code int2vector} or {@code oidvector}. It is given to the functions of an ordinary array, and the
- * positions that they take and return are shifted.
+ * Calls on an {@code int2vector} or {@code oidvector}. It is given to the functions of an ordinary
+ * array, and the positions that they take and return are shifted.
  */
 public final class ZeroBasedArrays {
   private static final Set<String> TAKE_POSITIONS = Set.of("subscript", "slice");
@@ -50,7 +50,11 @@ public final class ZeroBasedArrays {
   private static Expr shifted(
       String name, List<Expr> given, BiFunction<String, List<Expr>, Expr> ordinary) {
     Optional<Type> compared =
-        given.stream().map(Expr::type).filter(Type::isVector).findAny().filter(_ -> COMPARISONS.contains(name));
+        given.stream()
+            .map(Expr::type)
+            .filter(Type::isVector)
+            .findAny()
+            .filter(_ -> COMPARISONS.contains(name));
     List<Expr> arguments = new ArrayList<>();
     for (Expr argument : given) {
       Type type = argument.type() == Type.UNKNOWN ? compared.orElse(Type.UNKNOWN) : argument.type();

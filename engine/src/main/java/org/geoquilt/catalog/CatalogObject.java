@@ -35,8 +35,7 @@ public sealed interface CatalogObject permits Schema, Relation {
       case Schema schema -> new Schema(oid(), name(), owner, schema.gateway(), protection);
       case Table table -> table.withIdentity(changed.apply(table.identity()));
       case Sequence sequence -> sequence.withIdentity(changed.apply(sequence.identity()));
-      case UserFunction function ->
-          function.withIdentity(changed.apply(function.identity()));
+      case UserFunction function -> function.withIdentity(changed.apply(function.identity()));
       case Index index -> new Index(changed.apply(index.identity()), index.table(), index.rule());
     };
   }

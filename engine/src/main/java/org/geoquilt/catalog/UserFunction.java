@@ -16,7 +16,8 @@ import org.geoquilt.data.type.Type;
  *     has none, since its names are looked up at each call, as in PostgreSQL
  * @param comment empty if it has none
  */
-public record UserFunction(RelationIdentity identity, String definition, List<ViewSource> sources, String comment)
+public record UserFunction(
+    RelationIdentity identity, String definition, List<ViewSource> sources, String comment)
     implements Relation {
   /** Follows a bare name in place of the parameters, if a statement leaves those out. */
   public static final String ANY_PARAMETERS = "(...)";

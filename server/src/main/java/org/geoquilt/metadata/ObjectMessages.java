@@ -80,7 +80,8 @@ final class ObjectMessages {
   static CatalogProto.Definition definition(UserFunction function) {
     return CatalogProto.Definition.newBuilder()
         .setHeader(header(function.identity()))
-        .setFunction(function.definition()).setFunctionComment(function.comment())
+        .setFunction(function.definition())
+        .setFunctionComment(function.comment())
         .addAllFunctionSources(Lists.transform(function.sources(), RuleMessages::message))
         .build();
   }
@@ -102,7 +103,7 @@ final class ObjectMessages {
               identity(header),
               message.getFunction(),
               Lists.transform(message.getFunctionSourcesList(), RuleMessages::source),
- message.getFunctionComment());
+              message.getFunctionComment());
       case SEQUENCE -> sequence(identity(header), message.getSequence());
       case KIND_NOT_SET -> throw EntryFormat.unknown("an object");
     };

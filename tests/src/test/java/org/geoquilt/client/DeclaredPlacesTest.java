@@ -3,6 +3,7 @@ package org.geoquilt.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
@@ -345,6 +346,20 @@ class DeclaredPlacesTest extends FileCases {
     assertThat(loaded(null, NO_HINTS, PLACE, file)).containsExactly(UNSHIFTED);
     assertThat(workspace.csv("SELECT ST_Point(1, 2, 4326), 'WGS84' AS geodeticdatum"))
         .containsExactly("POINT(1 2),WGS84");
+  }
+
+  @Test
+  void testOwnCsvWithoutASystemIsNotTakenForDegrees() throws Exception {
+    Path file =
+        workspace.export(
+            "SELECT ST_Point(139.7, 35.6, s) AS geom FROM (VALUES (0), (4326)) v (s)", "a.csv");
+    assertThat(loaded("geom geometry", NO_HINTS, "ST_SRID(geom)", file))
+        .containsExactlyInAnyOrder("0", "4326");
+    assertThatThrownBy(() -> loaded(null, NO_HINTS, PLACE, file))
+        .hasMessageContaining("it has no SRID");
+    assertThat(loaded(null, from(4301), PLACE, file)).containsExactly(SHIFTED, SHIFTED);
+    assertThat(loaded(null, "geom,epsg\n\"SRID=0;POINT(139.7 35.6)\",4301\n", PLACE))
+        .containsExactly(SHIFTED);
   }
 
   @Test

@@ -65,7 +65,8 @@ class ToolsTest {
 
   @Test
   void testPsqlListsTheDatabaseWithItsSize() throws Exception {
-    assertThat(psql("\\l+")).matches("atlas\\|geoquilt\\|UTF8.*\\d+ (bytes|kB|MB)\\|pg_default\\|\n");
+    assertThat(psql("\\l+"))
+        .matches("atlas\\|geoquilt\\|UTF8.*\\d+ (bytes|kB|MB)\\|pg_default\\|\n");
   }
 
   @Test

@@ -1,8 +1,5 @@
 package org.geoquilt.session;
 
-import org.postgresql.PGResultSetMetaData;
-import org.postgresql.PGConnection;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,11 +10,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.PGResultSetMetaData;
 import org.postgresql.util.PGobject;
 
 /** What drivers and GDAL ask of the catalogs, and then act on. */
@@ -83,7 +83,11 @@ class CatalogForToolsTest {
     String from = " FROM (SELECT array_agg(ARRAY['a', 'b']) AS m) s";
     assertThat(
             Stream.of(
-                "SELECT cardinality(m)", "SELECT m[1]", "SELECT m || 'c'::text", "CREATE TABLE t AS SELECT m", "CREATE VIEW v AS SELECT m"))
+                "SELECT cardinality(m)",
+                "SELECT m[1]",
+                "SELECT m || 'c'::text",
+                "CREATE TABLE t AS SELECT m",
+                "CREATE VIEW v AS SELECT m"))
         .allSatisfy(sql -> assertThat(client.failure(sql + from)).as(sql).isEqualTo("0A000"));
   }
 
@@ -92,11 +96,15 @@ class CatalogForToolsTest {
   void testArrayOfTwoDimensionsInBinary() throws SQLException {
     client.connection().unwrap(PGConnection.class).setPrepareThreshold(-1);
     try (PreparedStatement query =
-            client.connection().prepareStatement("SELECT array_agg(ARRAY[i::text, NULL, 'x'] ORDER BY i) FROM generate_series(1, 2) i");
+            client
+                .connection()
+                .prepareStatement(
+                    "SELECT array_agg(ARRAY[i::text, NULL, 'x'] ORDER BY i) FROM generate_series(1, 2) i");
         ResultSet rows = query.executeQuery()) {
       rows.next();
       assertThat(rows.getMetaData().unwrap(PGResultSetMetaData.class).getFormat(1)).isOne();
-      assertThat(rows.getArray(1).getArray()).isEqualTo(new String[][] {{"1", null, "x"}, {"2", null, "x"}});
+      assertThat(rows.getArray(1).getArray())
+          .isEqualTo(new String[][] {{"1", null, "x"}, {"2", null, "x"}});
     }
   }
 

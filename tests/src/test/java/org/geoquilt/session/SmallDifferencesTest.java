@@ -47,6 +47,7 @@ class SmallDifferencesTest {
         "plots b LEFT JOIN plots a ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
         "plots a RIGHT JOIN plots b ON ST_Intersects(a.geom, b.geom) AND random() < a.share",
         "plots a JOIN generate_series(1, 30) b ON random() < a.share",
+        "plots a JOIN plots b ON a.geom && b.geom WHERE ST_X(ST_Centroid(ST_GeneratePoints(ST_MakeEnvelope(0, 0, 1, a.id), 1))) < 0.5",
         "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE lucky(a.share)",
         "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE random() < (SELECT c.share FROM plots c WHERE c.id = a.id)",
         "plots a JOIN plots b ON a.id % 2 = b.id % 2 WHERE (SELECT random() < a.share)",
@@ -316,6 +317,11 @@ class SmallDifferencesTest {
         "SELECT (SELECT count(*) FROM plots b JOIN plots a ON a.geom && b.geom WHERE random() < a.share AND o.id > 0) FROM plots o",
         "SELECT (SELECT count(*) FROM plots a LEFT JOIN plots b ON a.geom && b.geom WHERE lucky(a.share) AND o.id > 0) FROM plots o",
         "SELECT count(*) FROM plots o, LATERAL (SELECT FROM plots a, plots b, plots c WHERE a.geom && b.geom AND c.id = b.id AND random() < a.share AND o.id > 0) n GROUP BY o.id",
+        "SELECT (SELECT count(*) FROM plots a JOIN plots b ON a.geom && b.geom WHERE ascii(md5(gen_random_uuid()::text)) < 112 * a.share AND o.id > 0) FROM plots o",
+        "SELECT (SELECT count(*) FROM plots b JOIN plots a ON a.geom && b.geom WHERE ascii(md5(gen_random_uuid()::text)) < 112 * a.share AND o.id > 0) FROM plots o",
+        "SELECT (SELECT count(*) FROM plots b JOIN plots a ON a.geom && b.geom WHERE ST_X(ST_Centroid(ST_GeneratePoints(ST_MakeEnvelope(0, 0, 1, 1 + a.id), 1))) < 0.5 AND o.id > 0) FROM plots o",
+        "SELECT count(*) FROM plots o, LATERAL (SELECT FROM plots m, LATERAL (SELECT FROM plots b JOIN plots a ON a.geom && b.geom WHERE random() < a.share AND m.id + o.id > 0) i WHERE m.id = 1) n GROUP BY o.id",
+        "SELECT count(*) FROM plots o, LATERAL (SELECT FROM (SELECT * FROM plots WHERE id = o.id) m, LATERAL (SELECT FROM plots b JOIN plots a ON a.geom && b.geom WHERE random() < a.share AND m.id > 0) i) n GROUP BY o.id",
         "SELECT 30 * count(*) FROM plots o WHERE EXISTS (SELECT FROM plots a JOIN plots b ON a.geom && b.geom WHERE random() < a.share AND a.id = o.id) GROUP BY o.id % 20"
       })
   void testSampleInACorrelatedSubqueryIsDrawnForEachOuterRowAndRowOfItsSide(String sample)
@@ -323,5 +329,15 @@ class SmallDifferencesTest {
     List<String> counts = sql.run(sample);
     assertThat(counts).allMatch(count -> Integer.parseInt(count) % 30 == 0);
     assertThat(Set.copyOf(counts)).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT (SELECT count(*) FROM plots a JOIN plots b ON a.geom && b.geom WHERE random() < a.share AND m.id > 0) FROM plots m WHERE m.id = o.id) FROM plots o",
+        "SELECT (SELECT (SELECT count(*) FROM plots b JOIN plots a ON a.geom && b.geom WHERE random() < a.share AND m.id > 0) FROM plots m WHERE m.id = 1 AND o.id > 0) FROM plots o"
+      })
+  void testSampleThatCannotKeepItsSideIsRefused(String sample) {
+    assertThat(sql.failure(sample)).isEqualTo("0A000");
   }
 }

@@ -82,7 +82,8 @@ final class RowFitter {
     hints = file.hints();
     round = file.hints().values().round();
     makeValid = load.makeValid();
-    shapes = new ShapeFitter(load.srid(), load.makeValid(), round, load.systems());
+    shapes =
+        new ShapeFitter(load.srid(), load.makeValid(), round, load.systems(), hints.srid() != null);
   }
 
   /** The fields that make the geometry also fill the table's columns of their names. */

@@ -38,9 +38,12 @@ final class ShapeFitter {
   private final int srid;
   private final boolean makeValid;
   private final boolean round;
+  private final boolean isSystemGiven;
 
   /** Shapes go to {@code srid} if their column does not demand another. */
-  ShapeFitter(int srid, boolean makeValid, boolean round, AddedDefinitions added) {
+  ShapeFitter(
+      int srid, boolean makeValid, boolean round, AddedDefinitions added, boolean isSystemGiven) {
+    this.isSystemGiven = isSystemGiven;
     functions = ThreadLocal.withInitial(() -> new GeometryConversions(added));
     this.srid = srid;
     this.makeValid = makeValid;
@@ -51,6 +54,14 @@ final class ShapeFitter {
   Geometry fit(Geometry shape, Type declared, Type column, TypeModifiers modifiers) {
     TypeModifiers.Shape demanded = modifiers instanceof TypeModifiers.Shape given ? given : null;
     int target = demanded != null && demanded.srid() != 0 ? demanded.srid() : srid;
+    // A shape that says it has no system does not get that of its column unasked.
+    if (shape.getSRID() == 0 && !shape.isEmpty() && !isSystemGiven) {
+      if (column == Type.GEOGRAPHY || (demanded != null && demanded.srid() != 0)) {
+        throw bad(
+            "it has no SRID; give --from-srid, or keep its numbers in a new table with --srid 0");
+      }
+      target = 0;
+    }
     if (target != 0) {
       requireOnGlobe(shape);
     }

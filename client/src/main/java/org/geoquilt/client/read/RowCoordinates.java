@@ -172,6 +172,15 @@ final class RowCoordinates {
     return shape;
   }
 
+  /** Returns whether the user, the file or the row says in which system this field is. */
+  boolean isNamedFor(int field, List<String> values) {
+    return declared != null
+        || !keyed.isEmpty()
+        || SystemColumn.governing(isFootprint.test(field) ? systemsOfFootprints : systems, values)
+            .stream()
+            .anyMatch(column -> column.sridOf(values.get(column.position())).isPresent());
+  }
+
   private static boolean namesWgs84(SystemColumn column, List<String> values) {
     return column.named(values.get(column.position())).orElse(0) == Geometries.WGS_84;
   }

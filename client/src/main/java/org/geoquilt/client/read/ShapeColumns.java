@@ -16,6 +16,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.export.CsvOutput;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -205,6 +206,12 @@ public record ShapeColumns(
         }
         shape = Geometries.withSrid(shape, other.getSRID());
       }
+    }
+    if (shape != null
+        && shape.getSRID() == 0
+        && text.regionMatches(true, 0, CsvOutput.NO_SYSTEM, 0, CsvOutput.NO_SYSTEM.length())
+        && !coordinates.isNamedFor(positions.getFirst(), values)) {
+      return shape;
     }
     return shape == null
         ? null

@@ -1,6 +1,5 @@
 package org.geoquilt.data.format;
 
-import org.geoquilt.data.type.Matrices;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,6 +16,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Times;
@@ -68,7 +68,15 @@ public final class BinaryFormat {
       case BIGINT, H3INDEX -> in.getLong();
       case TIME -> readTime(in);
       case UUID -> new UUID(in.getLong(), in.getLong()).toString();
-      case RECORD, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC, TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX ->
+      case RECORD,
+          REGCLASS,
+          REGTYPE,
+          REGNAMESPACE,
+          REGPROC,
+          TEXT_MATRIX,
+          NAME_MATRIX,
+          INTEGER_MATRIX,
+          DOUBLE_MATRIX ->
           throw SqlException.unsupported("a " + type.sqlName() + " as input");
       case REAL -> (double) in.getFloat();
       case DOUBLE -> in.getDouble();

@@ -41,7 +41,8 @@ public record KmlWriter(int decimals, String namespacePrefix) {
     boolean hasZ = Dimensions.of(path).hasZ();
     return element(
         "coordinates",
-        Arrays.stream(path.getCoordinates()).limit(Geometries.vertexCount(path))
+        Arrays.stream(path.getCoordinates())
+            .limit(Geometries.vertexCount(path))
             .map(at -> number(at.x) + "," + number(at.y) + (hasZ ? "," + number(at.getZ()) : ""))
             .collect(Collectors.joining(" ")));
   }

@@ -1,7 +1,5 @@
 package org.geoquilt.data.format;
 
-import java.util.stream.Collectors;
-import org.geoquilt.data.type.Matrices;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,9 +14,11 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
@@ -115,7 +115,10 @@ public final class TextFormat {
       case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> NamedOid.name(value);
       case INT2VECTOR, OIDVECTOR -> Joiner.on(' ').join((List<?>) value);
       case TEXT_MATRIX, NAME_MATRIX, INTEGER_MATRIX, DOUBLE_MATRIX ->
-          ((List<?>) value).stream().map(row -> print(type.shown(), row)).collect(Collectors.joining(",", "{", "}"));
+          ((List<?>) value)
+              .stream()
+                  .map(row -> print(type.shown(), row))
+                  .collect(Collectors.joining(",", "{", "}"));
       case H3INDEX -> Long.toHexString((Long) value);
       case TIME -> TimeText.printTime((Long) value);
       case RECORD -> RecordText.print(RowValue.of(value));

@@ -76,7 +76,8 @@ public final class WktWriter {
     }
     switch (GeometryType.of(geometry)) {
       case POINT -> vertices(((Point) geometry).getCoordinateSequence());
-      case LINESTRING -> vertices(Geometries.asWritten(((LineString) geometry).getCoordinateSequence()));
+      case LINESTRING ->
+          vertices(Geometries.asWritten(((LineString) geometry).getCoordinateSequence()));
       case POLYGON -> list(Geometries.rings((Polygon) geometry), this::vertices);
       case MULTIPOINT -> list(Geometries.parts(geometry), this::memberPoint);
       case MULTILINESTRING, MULTIPOLYGON -> list(Geometries.parts(geometry), this::body);

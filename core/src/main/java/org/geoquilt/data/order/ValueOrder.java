@@ -1,6 +1,5 @@
 package org.geoquilt.data.order;
 
-import org.geoquilt.data.type.Matrices;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.format.BinaryFormat;
 import org.geoquilt.data.type.Collation;
 import org.geoquilt.data.type.Interval;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.RowValue;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;

@@ -1,6 +1,5 @@
 package org.geoquilt.data.type;
 
-import org.locationtech.jts.geom.GeometryCollection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.LinearRing;
@@ -70,7 +70,10 @@ public final class Geometries {
     Geometry rebuilt =
         switch (geometry) {
           case Point point -> factory.createPoint(change.apply(point.getCoordinateSequence()));
-          case LineString line -> line.getCoordinateSequence() instanceof PackedVertices.Lone lone ? path(factory, change.apply(lone.once())) : line(factory, change.apply(line.getCoordinateSequence()));
+          case LineString line ->
+              line.getCoordinateSequence() instanceof PackedVertices.Lone lone
+                  ? path(factory, change.apply(lone.once()))
+                  : line(factory, change.apply(line.getCoordinateSequence()));
           case Polygon polygon -> polygon(factory, rings(polygon).stream().map(change).toList());
           default ->
               GeometryType.of(geometry)

@@ -15,7 +15,8 @@ public final class Matrices {
         throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "cannot accumulate null arrays");
       } else if (elements.isEmpty() || elements.size() != ((List<?>) rows.getFirst()).size()) {
         throw new SqlException(
-            SqlState.ARRAY_SUBSCRIPT_ERROR, "cannot accumulate arrays that are empty or differ in length");
+            SqlState.ARRAY_SUBSCRIPT_ERROR,
+            "cannot accumulate arrays that are empty or differ in length");
       }
     }
     return rows;

@@ -1,7 +1,7 @@
 package org.geoquilt.data.type;
 
-import java.util.Arrays;
 import com.google.common.primitives.Doubles;
+import java.util.Arrays;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.CoordinateSequenceFactory;

@@ -1,6 +1,5 @@
 package org.geoquilt.expression.function;
 
-import org.geoquilt.data.type.Matrices;
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BOX2D;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -108,7 +108,9 @@ public final class OverloadResolver {
   }
 
   public static SqlException undefined(String name, List<Type> given) {
-    return given.stream().anyMatch(Type::isMatrix) ? Matrices.refusal() : failure(SqlState.UNDEFINED_FUNCTION, name, given, "does not exist");
+    return given.stream().anyMatch(Type::isMatrix)
+        ? Matrices.refusal()
+        : failure(SqlState.UNDEFINED_FUNCTION, name, given, "does not exist");
   }
 
   private static List<Type> withUnknownsLikeTheRest(List<Type> given) {

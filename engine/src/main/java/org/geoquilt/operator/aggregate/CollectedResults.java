@@ -1,9 +1,9 @@
 package org.geoquilt.operator.aggregate;
 
-import org.geoquilt.data.type.Matrices;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.Vector;
@@ -21,7 +21,8 @@ final class CollectedResults {
   static Function<Batch, Object> of(AggregateCall call) {
     String name = call.function();
     return switch (name) {
-      case "array_agg" -> call.type().isMatrix() ? rows -> Matrices.of(values(rows)) : CollectedResults::values;
+      case "array_agg" ->
+          call.type().isMatrix() ? rows -> Matrices.of(values(rows)) : CollectedResults::values;
       case "string_agg" -> rows -> joined(rows.column(0), rows.column(1));
       case "st_collect", "st_makeline" -> rows -> ofShapes(name, rows);
       case "st_union" -> rows -> ofShapes("union_of_rows", rows);

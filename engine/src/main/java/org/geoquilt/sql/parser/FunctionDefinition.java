@@ -1,12 +1,12 @@
 package org.geoquilt.sql.parser;
 
-import java.util.Optional;
-import com.google.common.collect.Range;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Column;
@@ -53,7 +53,9 @@ public record FunctionDefinition(
 
   public Optional<String> defaultOf(int parameter) {
     int index = parameter - arity().lowerEndpoint();
-    return index >= 0 && index < defaults.size() ? Optional.of(defaults.get(index)) : Optional.empty();
+    return index >= 0 && index < defaults.size()
+        ? Optional.of(defaults.get(index))
+        : Optional.empty();
   }
 
   /** Returns the columns of RETURNS TABLE, if it says so. */
@@ -66,7 +68,8 @@ public record FunctionDefinition(
   }
 
   public FunctionDefinition withBody(List<Token> other) {
-    return new FunctionDefinition(parameters, defaults, returnsSet, results, rowsOf, volatility, strict, other);
+    return new FunctionDefinition(
+        parameters, defaults, returnsSet, results, rowsOf, volatility, strict, other);
   }
 
   static FunctionDefinition parse(Tokens tokens) {
@@ -124,7 +127,8 @@ public record FunctionDefinition(
    */
   static List<Column> columns(Tokens tokens, List<String> defaults) {
     List<Column> columns =
-        tokens.bracketed(() -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens, defaults)));
+        tokens.bracketed(
+            () -> tokens.at(")") ? List.of() : tokens.list(() -> column(tokens, defaults)));
     if (columns.size() > MAX_PARAMETERS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -146,7 +150,8 @@ public record FunctionDefinition(
       defaults.add(ParameterDefaults.parse(tokens, column));
     } else if (defaults != null && !defaults.isEmpty()) {
       throw new SqlException(
-          SqlState.INVALID_FUNCTION_DEFINITION, "input parameters after one with a default value must also have defaults");
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "input parameters after one with a default value must also have defaults");
     }
     return column;
   }

@@ -68,7 +68,8 @@ public final class FunctionGrammar {
         name.schema(),
         tokens.at("(")
             ? UserFunction.signature(
-                name.name(), FunctionDefinition.columns(tokens, null).stream().map(Column::type).toList())
+                name.name(),
+                FunctionDefinition.columns(tokens, null).stream().map(Column::type).toList())
             : name.name() + UserFunction.ANY_PARAMETERS);
   }
 }

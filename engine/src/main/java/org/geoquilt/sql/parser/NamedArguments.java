@@ -1,17 +1,17 @@
 package org.geoquilt.sql.parser;
 
-import java.util.Optional;
-import org.geoquilt.sql.tree.CallSite;
 import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
 
 /** The arguments of a call, some of which may be written {@code name => value}. */
@@ -58,7 +58,8 @@ public final class NamedArguments {
       String name = acceptName(tokens).orElse(null);
       if (name != null) {
         if (named.put(name, expression.get()) != null) {
-          throw new SqlException(SqlState.SYNTAX_ERROR, "argument name \"" + name + "\" used more than once");
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "argument name \"" + name + "\" used more than once");
         }
       } else if (named.isEmpty()) {
         arguments.add(expression.get());

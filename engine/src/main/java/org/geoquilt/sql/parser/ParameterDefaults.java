@@ -41,8 +41,13 @@ final class ParameterDefaults {
       return Boolean.toString((Long) value != 0);
     }
     // An instant would be printed in the session's zone.
-    String text = type == Type.TIMESTAMPTZ ? TextFormat.print(Type.TIMESTAMP, value) + "+00" : TextFormat.print(type, value);
-    boolean isPlain = (type == Type.INTEGER || type == Type.NUMERIC || type == Type.BIGINT || type == Type.DOUBLE) && text.matches("[\\d.]+");
+    String text =
+        type == Type.TIMESTAMPTZ
+            ? TextFormat.print(Type.TIMESTAMP, value) + "+00"
+            : TextFormat.print(type, value);
+    boolean isPlain =
+        (type == Type.INTEGER || type == Type.NUMERIC || type == Type.BIGINT || type == Type.DOUBLE)
+            && text.matches("[\\d.]+");
     return isPlain ? text : Quoting.literal(text) + "::" + TypeName.unlimited(type);
   }
 
@@ -72,12 +77,16 @@ final class ParameterDefaults {
   }
 
   private static void requireSameInEverySession(Expr value, Type target) {
-    if (value.type() == target || !(isDate(value.type()) || isDate(target)) || value instanceof Expr.Constant(Object held, Type _) && held == null) {
+    if (value.type() == target
+        || !(isDate(value.type()) || isDate(target))
+        || value instanceof Expr.Constant(Object held, Type _) && held == null) {
       return;
     }
-    if (!(value instanceof Expr.Constant(String text, Type _) && text.matches(target == Type.TIMESTAMPTZ ? ISO_INSTANT : ISO_DATE))) {
+    if (!(value instanceof Expr.Constant(String text, Type _)
+        && text.matches(target == Type.TIMESTAMPTZ ? ISO_INSTANT : ISO_DATE))) {
       throw SqlException.unsupported(
-          "a default that depends on the zone or the order of dates", "Write it as 2026-04-02, or 2026-04-02 12:00+00.");
+          "a default that depends on the zone or the order of dates",
+          "Write it as 2026-04-02, or 2026-04-02 12:00+00.");
     }
   }
 

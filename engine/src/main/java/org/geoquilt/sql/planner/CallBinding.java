@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.TypeName;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Collections;
@@ -26,6 +25,7 @@ import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.TableName;
+import org.geoquilt.sql.tree.TypeName;
 
 /**
  * Early binding of the calls in stored SQL. As PostgreSQL does when it prints a definition, it

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,8 +67,7 @@ record ChangeCalls(QueryPlanner planner) {
       CallSite call = callsIn(FunctionBody.parse(query)).getLast();
       requireSupported(call, query);
       TableName name = bind(call, List.copyOf(FunctionBody.arguments(call, query).values()));
-      query =
-TokenEdits.replaced(query, call.start(), call.end(), name.sql());
+      query = TokenEdits.replaced(query, call.start(), call.end(), name.sql());
     }
     return query.equals(written.tokens()) ? written : new Statement.Query(query);
   }

@@ -54,7 +54,7 @@ public record ConflictKeys(Statement.Upsert upsert, Table table, List<List<Strin
   }
 
   /** Returns a statement that selects each conflicting row which the policies let it update. */
-  public Statement.Plannable updatableRows(List<Batch> excluded) {
+  public Statement.OverRows updatableRows(List<Batch> excluded) {
     return new Statement.OverRows(
         table.columns(), excluded, upsert.idleUpdate().apply(keys.getFirst()));
   }

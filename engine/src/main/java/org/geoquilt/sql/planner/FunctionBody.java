@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.parser.NamedArguments;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
@@ -28,6 +27,7 @@ import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.CallGrammar;
 import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.parser.NamedArguments;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
@@ -52,7 +52,10 @@ final class FunctionBody {
                 names.isOfStoredText() ? function : asTheSessionReadsIt(),
                 names.environment().snapshot().namespace()));
     NodeFactory parsed = parse(written.body());
-    definition = function.sources().isEmpty() ? written.withBody(new PositionalCalls(names).of(written.body(), parsed)) : written;
+    definition =
+        function.sources().isEmpty()
+            ? written.withBody(new PositionalCalls(names).of(written.body(), parsed))
+            : written;
     nodes = definition.equals(written) ? parsed : parse(definition.body());
   }
 
@@ -66,13 +69,18 @@ final class FunctionBody {
     return nodes;
   }
 
-  /** Returns the functions in SQL that have a call's name and its number of arguments, none named. */
+  /**
+   * Returns the functions in SQL that have a call's name and its number of arguments, none named.
+   */
   static List<UserFunction> overloads(CallSite call, List<Token> query, NameResolver names) {
     return names.functions(call.name()).stream()
         .filter(
             each ->
                 FunctionDefinition.of(each).parameters().size() == arguments(call, query).size())
-        .filter(_ -> arguments(call, query).values().stream().allMatch(each -> NamedArguments.acceptName(new Tokens(each)).isEmpty()))
+        .filter(
+            _ ->
+                arguments(call, query).values().stream()
+                    .allMatch(each -> NamedArguments.acceptName(new Tokens(each)).isEmpty()))
         .toList();
   }
 

@@ -68,7 +68,10 @@ final class FunctionCalls {
         && failure.state() != SqlState.SYNTAX_ERROR
         && queries.stream()
             .map(Statement.Query::tokens)
-            .anyMatch(query -> new PositionalCalls(bindings.names()).changes(query) || inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
+            .anyMatch(
+                query ->
+                    new PositionalCalls(bindings.names()).changes(query)
+                        || inliner().lastCall(query, FunctionBody.parse(query)).isPresent());
   }
 
   /**
@@ -171,7 +174,10 @@ final class FunctionCalls {
     List<UserFunction> overloads = overloads(name);
     if (overloads.isEmpty()) {
       return Optional.empty();
-    } else if (bound == null && enclosing == null && !inlinesQueries && mayOmitArguments(overloads, arguments.size())) {
+    } else if (bound == null
+        && enclosing == null
+        && !inlinesQueries
+        && mayOmitArguments(overloads, arguments.size())) {
       throw unfitting(name);
     }
     List<UserFunction> callable = callable(overloads, arguments.size());
@@ -190,14 +196,20 @@ final class FunctionCalls {
   }
 
   private static boolean mayOmitArguments(List<UserFunction> overloads, int given) {
-    return overloads.stream().map(each -> FunctionDefinition.of(each).arity()).anyMatch(arity -> arity.contains(given) && given < arity.upperEndpoint());
+    return overloads.stream()
+        .map(each -> FunctionDefinition.of(each).arity())
+        .anyMatch(arity -> arity.contains(given) && given < arity.upperEndpoint());
   }
 
-  /** Returns the failure of a call that {@link PositionalCalls} has yet to rewrite, or could not. */
+  /**
+   * Returns the failure of a call that {@link PositionalCalls} has yet to rewrite, or could not.
+   */
   private SqlException unfitting(String name) {
     return overloads(name).isEmpty()
         ? SqlException.unsupported("calling " + name + " with named arguments")
-        : new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist with these arguments");
+        : new SqlException(
+            SqlState.UNDEFINED_FUNCTION,
+            "function " + name + " does not exist with these arguments");
   }
 
   /** Stored SQL chooses among the overloads that it was made with, and sees no later one. */

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.data.type.Matrices;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.data.type.Column;
@@ -43,9 +42,6 @@ public record PlannedQuery(
   }
 
   public static List<Column> lasting(List<Column> columns) {
-    if (columns.stream().anyMatch(column -> column.type().isMatrix())) {
-      throw Matrices.refusal();
-    }
     return columns.stream()
         .map(c -> c.type() == c.type().lasting() ? c : new Column(c.name(), c.type().lasting()))
         .toList();

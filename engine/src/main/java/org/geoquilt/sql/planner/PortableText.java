@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +29,7 @@ import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TableReference;
+import org.geoquilt.sql.tree.TypeName;
 
 /**
  * Writes stored SQL, which is read under {@link SearchPath#PUBLIC}, as a dump needs it. A dump is

@@ -1,17 +1,15 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.parser.NamedArguments;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.FunctionDefinition;
+import org.geoquilt.sql.parser.NamedArguments;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
 
@@ -30,10 +28,12 @@ record PositionalCalls(NameResolver names) {
       CallSite call = nodes.calls().get(start);
       Optional<String> arguments = arguments(call, query);
       if (arguments.isPresent()) {
-        int opening = start + Iterables.indexOf(query.subList(start, call.end()), token -> token.is("("));
+        int opening =
+            start + Iterables.indexOf(query.subList(start, call.end()), token -> token.is("("));
         Tokens list = new Tokens(query.subList(opening, call.end()));
         list.skip();
-        query = TokenEdits.replaced(query, opening + 1, opening + list.position() - 1, arguments.get());
+        query =
+            TokenEdits.replaced(query, opening + 1, opening + list.position() - 1, arguments.get());
         nodes = FunctionBody.parse(query);
       }
     }
@@ -41,28 +41,33 @@ record PositionalCalls(NameResolver names) {
   }
 
   boolean changes(List<Token> query) {
-    return FunctionBody.parse(query).calls().values().stream().anyMatch(call -> arguments(call, query).isPresent());
+    return FunctionBody.parse(query).calls().values().stream()
+        .anyMatch(call -> arguments(call, query).isPresent());
   }
 
   /** PostgreSQL would give such a call the defaults that its function gets later. */
   void requireNoneIn(List<Token> storedText) {
     if (changes(storedText)) {
       throw SqlException.unsupported(
-          "a call with named or omitted arguments in a view, a policy or a RETURN clause", "Give all arguments, by position.");
+          "a call with named or omitted arguments in a view, a policy or a RETURN clause",
+          "Give all arguments, by position.");
     }
   }
 
   /** Returns the whole list of a call's arguments, or nothing if it needs no change. */
   private Optional<String> arguments(CallSite call, List<Token> query) {
-    List<FunctionDefinition> overloads = names.functions(call.name()).stream().map(FunctionDefinition::of).toList();
+    List<FunctionDefinition> overloads =
+        names.functions(call.name()).stream().map(FunctionDefinition::of).toList();
     if (overloads.isEmpty()) {
       return Optional.empty();
     }
     List<List<Token>> given = List.copyOf(FunctionBody.arguments(call, query).values());
-    List<String> lists = overloads.stream().flatMap(each -> fitted(given, each).stream()).distinct().toList();
+    List<String> lists =
+        overloads.stream().flatMap(each -> fitted(given, each).stream()).distinct().toList();
     if (lists.size() > 1) {
       throw SqlException.unsupported(
-          "choosing among overloads of " + call.name() + " by named or omitted arguments", "Give the schema, and all arguments by position.");
+          "choosing among overloads of " + call.name() + " by named or omitted arguments",
+          "Give the schema, and all arguments by position.");
     }
     String asGiven = String.join(", ", given.stream().map(Token::written).toList());
     return lists.stream().findAny().filter(list -> !list.equals(asGiven));
@@ -75,9 +80,13 @@ record PositionalCalls(NameResolver names) {
       Tokens argument = new Tokens(given.get(at));
       int parameter =
           NamedArguments.acceptName(argument)
-              .map(name -> Iterables.indexOf(function.parameters(), each -> each.name().equals(name)))
+              .map(
+                  name ->
+                      Iterables.indexOf(function.parameters(), each -> each.name().equals(name)))
               .orElse(at);
-      if (parameter < 0 || parameter >= values.size() || values.set(parameter, Token.written(argument.rest())) != null) {
+      if (parameter < 0
+          || parameter >= values.size()
+          || values.set(parameter, Token.written(argument.rest())) != null) {
         return Optional.empty();
       }
     }

@@ -1,8 +1,6 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.TypeName;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +23,7 @@ import org.geoquilt.sql.translator.RecheckMarks;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.CallSite;
 import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.TypeName;
 
 /**
  * Inlines the functions whose bodies are queries, by rewriting the caller's tokens: each call
@@ -74,7 +73,11 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
       if (call == null) {
         return query;
       }
-      query = withSetInFrom(call, query).orElse(null) instanceof List<Token> moved ? moved : TokenEdits.replaced(query, call.start(), endOf(call, query), subquery(call, query, nodes));
+      query =
+          withSetInFrom(call, query).orElse(null) instanceof List<Token> moved
+              ? moved
+              : TokenEdits.replaced(
+                  query, call.start(), endOf(call, query), subquery(call, query, nodes));
     }
     throw new SqlException(
         SqlState.STATEMENT_TOO_COMPLEX,
@@ -85,13 +88,19 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
   /** A SELECT of nothing but a set of single values is one from that set. */
   private Optional<List<Token>> withSetInFrom(CallSite call, List<Token> query) {
     FunctionBody body = overloads(call, query).getFirst();
-    if (!body.definition.returnsSet() || body.definition.results().size() != 1 || !query.get(call.start() - 1).is("select")) {
+    if (!body.definition.returnsSet()
+        || body.definition.results().size() != 1
+        || !query.get(call.start() - 1).is("select")) {
       return Optional.empty();
     }
     Tokens after = new Tokens(query.subList(call.end(), query.size()));
     String label = after.accept("as") ? after.label() : body.function.bareName();
-    String set = "* FROM %s AS pg_set (%s)".formatted(Token.written(query.subList(call.start(), call.end())), Quoting.name(label));
-    return after.atEnd() || after.at(")") ? Optional.of(TokenEdits.replaced(query, call.start(), call.end() + after.position(), set)) : Optional.empty();
+    String set =
+        "* FROM %s AS pg_set (%s)"
+            .formatted(Token.written(query.subList(call.start(), call.end())), Quoting.name(label));
+    return after.atEnd() || after.at(")")
+        ? Optional.of(TokenEdits.replaced(query, call.start(), call.end() + after.position(), set))
+        : Optional.empty();
   }
 
   /**
@@ -226,7 +235,8 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
       columns.add("c" + columns.size());
       String name = Quoting.name(result.name().isEmpty() ? label : result.name());
       items.add(
-          "CAST(pg_body.%s AS %s) AS %s".formatted(columns.getLast(), TypeName.unlimited(result.type()), name));
+          "CAST(pg_body.%s AS %s) AS %s"
+              .formatted(columns.getLast(), TypeName.unlimited(result.type()), name));
     }
     StringJoiner where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
     if (definition.strict() && !values.isEmpty()) {

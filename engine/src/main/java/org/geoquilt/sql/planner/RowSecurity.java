@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Policy;
@@ -46,9 +47,14 @@ public final class RowSecurity {
 
   /** Returns a plan for those of a table's new rows that the statement's role may store. */
   public static Plan filterNewRows(
-      Batch rows, Table table, Policy.Command command, NameEnvironment environment) {
+      Batch rows,
+      Table table,
+      Policy.Command command,
+      NameEnvironment environment,
+      UnaryOperator<Plan> initPlans) {
     StatementBindings bindings =
         new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
+    bindings.replaceInitPlans(initPlans);
     StatementRights rights = environment.rights();
     Table current = rights.current(table);
     bindings.access().checkPoliciesFit(table);

@@ -373,6 +373,7 @@ final class StatementBindings implements Bindings {
     inner.clock = clock;
     inner.ignoresSearchPath = true;
     inner.sources = read;
+    inner.initPlans = initPlans;
     inner.functions.allowOnly(read);
     inner.viewDepth = viewDepth + 1;
     inner.viewLevels = viewLevels;

@@ -131,8 +131,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   /** For a column that is assigned to one of this type. */
   void checkStored(RelNode relation, int column, Type type) {
     checkPrinted(relation, column);
-    refuseIf(
-        of(relation, column).startsAtZero() && type.element() != null && !type.isVector());
+    refuseIf(of(relation, column).startsAtZero() && type.element() != null && !type.isVector());
   }
 
   /** One for each relation or row of VALUES that the column has values from. */
@@ -173,9 +172,7 @@ record ArrayBounds(Bindings bindings, Known known, List<Kind> captured) {
   private Kind of(TableName table, int column) {
     ViewQuery view = bindings.view(table).orElse(null);
     if (view == null) {
-      return bindings.columns(table).get(column).type().isVector()
-          ? Kind.VECTOR
-          : Kind.NO_ARRAY;
+      return bindings.columns(table).get(column).type().isVector() ? Kind.VECTOR : Kind.NO_ARRAY;
     }
     return column < view.columns().size()
         ? inView(view.bindings()).of(view.root(), view.positions().get(column))

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.translator;
 
-import org.geoquilt.expression.function.array.ArrayFunctions;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.array.ArrayFunctions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Generate;
 import org.geoquilt.plan.PlanBuilder;
@@ -83,10 +83,13 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
     Expr longest =
         Expressions.call(
             "greatest",
-            arrays.stream().map(array -> Expressions.call(ArrayFunctions.MEMBER_COUNT, array)).toList());
+            arrays.stream()
+                .map(array -> Expressions.call(ArrayFunctions.MEMBER_COUNT, array))
+                .toList());
     Expr position = series(List.of(Expressions.number("1"), longest));
     for (int i = 0; i < calls.size(); i++) {
-      row().remember(calls.get(i), Expressions.call(ArrayFunctions.MEMBER, arrays.get(i), position));
+      row()
+          .remember(calls.get(i), Expressions.call(ArrayFunctions.MEMBER, arrays.get(i), position));
     }
     return position;
   }
@@ -105,7 +108,9 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
         throw undefined(name, arguments);
       }
       return arguments.getFirst().type().isVector()
-          ? row().computed(Expressions.coerce(arguments.getFirst(), arguments.getFirst().type().lasting()))
+          ? row()
+              .computed(
+                  Expressions.coerce(arguments.getFirst(), arguments.getFirst().type().lasting()))
           : arguments.getFirst();
     }
     // A column among the arguments keeps a large result from being folded into the plan.

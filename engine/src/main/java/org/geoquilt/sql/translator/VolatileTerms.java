@@ -28,7 +28,8 @@ import org.geoquilt.sql.tree.CallMeaning;
  */
 record VolatileTerms(Bindings bindings) {
   /** The calls that change the session have rules of their own. */
-  private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid");
+  private static final Set<String> DRAWING =
+      Set.of("random", "gen_random_uuid", "st_generatepoints");
 
   /** Takes such terms out of a WHERE, and returns its FROM with them as filters within. */
   RelNode fromWhere(RelNode from, List<RexNode> terms) {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.UserFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,11 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
+import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.cluster.write.Load;
 import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.SessionZone;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
@@ -256,6 +257,8 @@ public final class DdlStatements {
     List<Column> columns = definition.columns();
     if (columns.stream().anyMatch(c -> c.type() == Type.RECORD || c.type() == Type.RECORD_ARRAY)) {
       throw SqlException.unsupported("a column of records");
+    } else if (columns.stream().anyMatch(column -> column.type().isMatrix())) {
+      throw Matrices.refusal();
     }
     return load.ddl()
         .create(

@@ -77,7 +77,8 @@ record FunctionStatements(StatementContext context) {
   }
 
   /**
-   * As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights and comment.
+   * As in PostgreSQL, everybody may call a new function, and one that is replaced keeps its rights
+   * and comment.
    */
   private UserFunction declared(Statement.CreateFunction create) {
     Schema schema = context.creationSchema(create.name(), false);
@@ -85,27 +86,32 @@ record FunctionStatements(StatementContext context) {
     if (context.snapshot().namespace().relation(schema.oid(), signature).orElse(null)
         instanceof UserFunction old) {
       checkCanReplace(old, create);
-      return old.withIdentity(context.rights().current(old).identity()).withDefinition(create.definition(), List.of());
+      return old.withIdentity(context.rights().current(old).identity())
+          .withDefinition(create.definition(), List.of());
     }
     RelationIdentity identity = context.newIdentity(ObjectClass.FUNCTION, schema, signature);
 
-    return new UserFunction(identity.withProtection(
-        identity
-            .protection()
-            .withGrants(
-                AccessControlList.grant(
-                    identity.protection().grants(), UserFunction.PUBLIC_EXECUTE))), create.definition());
+    return new UserFunction(
+        identity.withProtection(
+            identity
+                .protection()
+                .withGrants(
+                    AccessControlList.grant(
+                        identity.protection().grants(), UserFunction.PUBLIC_EXECUTE))),
+        create.definition());
   }
 
   /** A call is given its defaults before its arguments have types, so their number must decide. */
   private void requireNoRival(UserFunction function) {
     FunctionDefinition own = FunctionDefinition.of(function);
-    for (UserFunction other : context.snapshot().namespace().functions(function.schema(), function.bareName())) {
+    for (UserFunction other :
+        context.snapshot().namespace().functions(function.schema(), function.bareName())) {
       FunctionDefinition rival = FunctionDefinition.of(other);
       if (other.oid() != function.oid()
           && !(own.defaults().isEmpty() && rival.defaults().isEmpty())
           && own.arity().isConnected(rival.arity())) {
-        throw SqlException.unsupported("an overload that by a default takes as many arguments as " + other.name());
+        throw SqlException.unsupported(
+            "an overload that by a default takes as many arguments as " + other.name());
       }
     }
   }

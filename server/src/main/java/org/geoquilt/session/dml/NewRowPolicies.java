@@ -2,6 +2,8 @@ package org.geoquilt.session.dml;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Policy;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -12,6 +14,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.planner.RowSecurity;
@@ -30,9 +33,8 @@ final class NewRowPolicies {
     this.context = context;
     this.table = table;
     this.command = command;
-    snapshot =
-        request(Batch.ofRows(table.columns().stream().map(Column::type).toList(), List.of()))
-            .snapshot();
+    Batch none = Batch.ofRows(table.columns().stream().map(Column::type).toList(), List.of());
+    snapshot = context.queries().request(passing(none, UnaryOperator.identity())).snapshot();
   }
 
   /** Returns nothing if the table's policies do not apply to the statement's role. */
@@ -52,23 +54,25 @@ final class NewRowPolicies {
             + "\"");
   }
 
-  private QueryRequest request(Batch rows) {
-    return context
-        .queries()
-        .request(
-            PlanBuilder.project(
-                RowSecurity.filterNewRows(rows, table, command, context), List.of(Expr.TRUE)));
+  private Plan passing(Batch rows, UnaryOperator<Plan> initPlans) {
+    return PlanBuilder.project(
+        RowSecurity.filterNewRows(rows, table, command, context, initPlans), List.of(Expr.TRUE));
+  }
+
+  private long query(Plan plan, Consumer<Batch> rows) {
+    QueryRequest planned = context.queries().request(plan);
+    QueryRequest request =
+        new QueryRequest(
+            planned.plan(), snapshot, planned.client(), planned.sql(), planned.exchangeLimits());
+    return DmlStatements.drain(
+        context.queries().run(request, QueryDriver.plan(request)), () -> {}, rows);
   }
 
   /** Fails with 42501 unless all the rows pass. */
   void check(Batch rows) {
-    QueryRequest planned = request(rows);
-    QueryRequest request =
-        new QueryRequest(
-            planned.plan(), snapshot, planned.client(), planned.sql(), planned.exchangeLimits());
-    if (DmlStatements.drain(
-            context.queries().run(request, QueryDriver.plan(request)), () -> {}, _ -> {})
-        < rows.size()) {
+    UnaryOperator<Plan> initPlans =
+        context.initPlans().forPlanning(List.of(table.id(), command), this::query);
+    if (query(passing(rows, initPlans), _ -> {}) < rows.size()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "new row violates row-level security policy for table \"" + table.name() + "\"");

@@ -55,7 +55,6 @@ final class UpsertExecution {
   private final WriteExecution insertion;
   private final Optional<Snapshot> snapshot;
   private final boolean assignsKeys;
-  private final InitPlans initPlans;
 
   private final List<Batch> pending = new ArrayList<>();
   private long pendingRows;
@@ -98,7 +97,6 @@ final class UpsertExecution {
     keys = arbiters.keys().stream().map(key -> new KeyConflicts(table, key)).toList();
     types = table.columns().stream().map(Column::type).toList();
     snapshot = Optional.of(context.transaction().contents());
-    initPlans = new InitPlans(context.memory(), this::query);
     insertion =
         new WriteExecution(
             context, load, RowChanges.of(table, RowChanges.Kind.INSERT, proposed), checkpoint);
@@ -123,7 +121,7 @@ final class UpsertExecution {
    * @throws FailedUpdate after which {@link #skipped} includes the rows in question
    */
   long run() {
-    try (initPlans) {
+    try {
       insertion.propose(this::add);
       writeChunk();
       return count;
@@ -256,16 +254,21 @@ final class UpsertExecution {
     return later;
   }
 
+  private Plan plan(String part, Statement.OverRows change) {
+    return context
+        .plan(change.with(context.initPlans().forPlanning(List.of(this, part), this::query)))
+        .plan();
+  }
+
   /** The consumer is given the updated rows as they are stored, and their old ids. */
   private void update(Batch excluded, BiConsumer<Batch, Vector> updated) {
     if (context.rights().isSubjectToPolicies(table)) {
-      Plan permitted = context.plan(arbiters.updatableRows(List.of(excluded))).plan();
+      Plan permitted = plan("USING", arbiters.updatableRows(List.of(excluded)));
       if (query(permitted, _ -> {}) < excluded.size()) {
         throw NewRowPolicies.forbiddenTarget(table);
       }
     }
-    Plan plan =
-        context.plan(arbiters.update(List.of(excluded)).with(initPlans.forPlanning())).plan();
+    Plan plan = plan("DO UPDATE", arbiters.update(List.of(excluded)));
     RowChanges changes =
         RowChanges.of(table, RowChanges.Kind.UPDATE, plan)
             .assigning(arbiters.upsert().update().apply(List.of()).columns());

@@ -63,6 +63,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final ConfigFunctions config;
   private final SessionMemory memory;
   private final StatementQueries queries;
+  private final InitPlans initPlans;
   private final Instant started;
   private final String text;
   private final List<Expr.Constant> parameters;
@@ -120,6 +121,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
                 ? plannable.query().tokens()
                 : List.of());
     this.memory = memory;
+    initPlans = new InitPlans(memory);
     this.defining = statement instanceof Statement.Definition;
     // A backup has each row's id, by which a restore finds the order. Its shards may go by place.
     exportsRows =
@@ -427,8 +429,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     return settings.get(name);
   }
 
+  public InitPlans initPlans() {
+    return initPlans;
+  }
+
   @Override
   public void close() {
+    initPlans.close();
     if (transaction.hasChanges()) {
       transaction.rights().add(rights);
       // A definition such as CREATE TABLE LIKE needs the right to read, but takes no rows by that.

@@ -53,7 +53,8 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
           text(null);
       case "pg_tablespace_location" -> text("");
       case "pg_get_viewdef" -> viewDefinition();
-      case "pg_get_function_arguments" -> lookUp(Type.TEXT, 1, new PgFunctions(database).arguments(true));
+      case "pg_get_function_arguments" ->
+          lookUp(Type.TEXT, 1, new PgFunctions(database).arguments(true));
       case "pg_get_function_identity_arguments" ->
           lookUp(Type.TEXT, 1, new PgFunctions(database).arguments(false));
       case "pg_get_function_result" -> lookUp(Type.TEXT, 1, new PgFunctions(database).results());
@@ -117,8 +118,12 @@ record CatalogFunctions(SystemCatalog database, List<Expr> arguments) {
             database.tables().stream()
                 .filter(table -> table.comments().containsKey(0L))
                 .map(table -> row(table.oid(), "pg_class", table.comments().get(0L))),
-            new PgFunctions(database).commented().map(each -> row(Oids.shown(each.oid()), "pg_proc", each.comment())));
-    return arguments.size() > 1 ? lookUp(Type.TEXT, 2, comments) : lookUp(Type.TEXT, 1, comments.map(each -> row(each[0], each[2])));
+            new PgFunctions(database)
+                .commented()
+                .map(each -> row(Oids.shown(each.oid()), "pg_proc", each.comment())));
+    return arguments.size() > 1
+        ? lookUp(Type.TEXT, 2, comments)
+        : lookUp(Type.TEXT, 1, comments.map(each -> row(each[0], each[2])));
   }
 
   private Expr viewDefinition() {

@@ -11,7 +11,8 @@ import org.geoquilt.data.type.TypeModifiers;
 
 /** How PostgreSQL's catalog and protocol describe a type. */
 public final class CatalogType {
-  static final List<Type> ALL = Arrays.stream(Type.values()).filter(type -> !type.isMatrix()).toList();
+  static final List<Type> ALL =
+      Arrays.stream(Type.values()).filter(type -> !type.isMatrix()).toList();
 
   private CatalogType() {}
 

@@ -142,7 +142,9 @@ record InformationSchema(SystemCatalog database) {
   }
 
   static String dataType(Type type) {
-    return type.element() != null ? "ARRAY" : PgTypes.isOfExtension(type) ? "USER-DEFINED" : type.sqlName();
+    return type.element() != null
+        ? "ARRAY"
+        : PgTypes.isOfExtension(type) ? "USER-DEFINED" : type.sqlName();
   }
 
   /** The standard has no materialised views. */

@@ -1,17 +1,14 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.sql.tree.TableName;
-import org.geoquilt.sql.parser.FunctionGrammar;
-import org.geoquilt.metadata.Oids;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.Function;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.NamedOid;
 import org.geoquilt.data.type.Type;
@@ -21,9 +18,12 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
+import org.geoquilt.metadata.Oids;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.parser.FunctionGrammar;
+import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TypeName;
 
 /**
@@ -110,14 +110,27 @@ record OidAliases(SystemCatalog database) {
   Expr ofSignature(Expr given) {
     List<Known> all =
         functions(
-            types -> Stream.of(",", ", ").map(comma -> types.stream().map(Type::sqlName).collect(Collectors.joining(comma, "(", ")"))).toList());
+            types ->
+                Stream.of(",", ", ")
+                    .map(
+                        comma ->
+                            types.stream()
+                                .map(Type::sqlName)
+                                .collect(Collectors.joining(comma, "(", ")")))
+                    .toList());
     return Expressions.cast(cast(given, Type.REGPROC, all, this::requireSignature), Type.OID);
   }
 
   private long requireSignature(String text) {
     TableName signature = FunctionGrammar.signature(new Tokens(Lexer.tokens(text)));
-    return database.names().find(signature).map(function -> Oids.shown(function.oid()))
-        .orElseThrow(() -> SqlException.unsupported("the function " + text + ", which pg_proc does not list,"));
+    return database
+        .names()
+        .find(signature)
+        .map(function -> Oids.shown(function.oid()))
+        .orElseThrow(
+            () ->
+                SqlException.unsupported(
+                    "the function " + text + ", which pg_proc does not list,"));
   }
 
   private List<Known> functions(Function<List<Type>, List<String>> endings) {
@@ -128,7 +141,9 @@ record OidAliases(SystemCatalog database) {
                 new Known(
                     each.oid(),
                     each.shown(),
-                    endings.apply(each.parameters()).stream().flatMap(end -> Stream.of(each.shown() + end, each.qualified() + end)).toList()))
+                    endings.apply(each.parameters()).stream()
+                        .flatMap(end -> Stream.of(each.shown() + end, each.qualified() + end))
+                        .toList()))
         .toList();
   }
 

@@ -1,9 +1,8 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.metadata.Oids;
-import com.google.common.collect.Streams;
 import static org.geoquilt.session.system.SystemView.row;
 
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,6 +10,7 @@ import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.metadata.Oids;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.planner.RowIdColumn;
 import org.geoquilt.sql.tree.TableName;
@@ -116,7 +116,9 @@ record PgCatalog(SystemCatalog database) {
             "standard public schema");
     return Streams.concat(
         Stream.<Object[]>of(ofPublic),
-        new PgFunctions(database).commented().map(each -> row(Oids.shown(each.oid()), CatalogOids.PROCEDURE, 0, each.comment())),
+        new PgFunctions(database)
+            .commented()
+            .map(each -> row(Oids.shown(each.oid()), CatalogOids.PROCEDURE, 0, each.comment())),
         database.tables().stream()
             .flatMap(
                 table ->

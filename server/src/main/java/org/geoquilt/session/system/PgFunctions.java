@@ -1,13 +1,12 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.plan.PlanBuilder;
-import java.util.Collections;
-import com.google.common.base.Strings;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +20,7 @@ import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.tree.TableName;
@@ -72,7 +72,8 @@ record PgFunctions(SystemCatalog database) {
 
   Stream<Named> names() {
     return Streams.concat(
-        Stream.of(named(PgTypes.POSTGIS_VERSION_OID, TableName.PUBLIC, "postgis_version", List.of())),
+        Stream.of(
+            named(PgTypes.POSTGIS_VERSION_OID, TableName.PUBLIC, "postgis_version", List.of())),
         PgTypes.functions().entrySet().stream()
             .map(each -> named(each.getKey(), Schema.PG_CATALOG, each.getValue(), List.of())),
         all()
@@ -81,7 +82,8 @@ record PgFunctions(SystemCatalog database) {
                     named(
                         Oids.shown(each.oid()),
                         database.namespace().schemaOf(each).name(),
-                        each.bareName(), FunctionDefinition.of(each).parameterTypes())));
+                        each.bareName(),
+                        FunctionDefinition.of(each).parameterTypes())));
   }
 
   private static Named named(long oid, String schema, String name, List<Type> parameters) {
@@ -90,7 +92,8 @@ record PgFunctions(SystemCatalog database) {
     return new Named(
         oid,
         List.of(Schema.PG_CATALOG, TableName.PUBLIC).contains(schema) ? bare : qualified,
-        qualified, parameters);
+        qualified,
+        parameters);
   }
 
   Stream<UserFunction> all() {
@@ -111,7 +114,12 @@ record PgFunctions(SystemCatalog database) {
         null,
         "i",
         false,
-        name, 0, null, null, null, null);
+        name,
+        0,
+        null,
+        null,
+        null,
+        null);
   }
 
   private Object[] describe(UserFunction function) {
@@ -137,9 +145,13 @@ record PgFunctions(SystemCatalog database) {
         Token.written(definition.body()),
         definition.defaults().size(),
         Strings.emptyToNull(String.join(", ", definition.defaults())),
-        all.stream().allMatch(each -> each.name().isEmpty()) ? null : all.stream().map(Column::name).toList(),
+        all.stream().allMatch(each -> each.name().isEmpty())
+            ? null
+            : all.stream().map(Column::name).toList(),
         hasOutputs
-            ? PlanBuilder.concat(Collections.nCopies(definition.parameters().size(), "i"), Collections.nCopies(definition.outputs().size(), "t"))
+            ? PlanBuilder.concat(
+                Collections.nCopies(definition.parameters().size(), "i"),
+                Collections.nCopies(definition.outputs().size(), "t"))
             : null,
         hasOutputs ? typeOids(all) : null);
   }
@@ -154,7 +166,10 @@ record PgFunctions(SystemCatalog database) {
 
   /** Returns each function's oid with the value of {@code pg_get_function_arguments}. */
   Stream<Object[]> arguments(boolean withDefaults) {
-    return all().map(each -> row(Oids.shown(each.oid()), arguments(FunctionDefinition.of(each), withDefaults)));
+    return all()
+        .map(
+            each ->
+                row(Oids.shown(each.oid()), arguments(FunctionDefinition.of(each), withDefaults)));
   }
 
   private static String arguments(FunctionDefinition definition, boolean withDefaults) {
@@ -162,7 +177,11 @@ record PgFunctions(SystemCatalog database) {
             definition.parameters().stream(),
             (parameter, at) ->
                 written(List.of(parameter))
-                    + definition.defaultOf((int) at).filter(_ -> withDefaults).map(value -> " DEFAULT " + value).orElse(""))
+                    + definition
+                        .defaultOf((int) at)
+                        .filter(_ -> withDefaults)
+                        .map(value -> " DEFAULT " + value)
+                        .orElse(""))
         .collect(Collectors.joining(", "));
   }
 

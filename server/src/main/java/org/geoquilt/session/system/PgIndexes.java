@@ -1,12 +1,12 @@
 package org.geoquilt.session.system;
 
-import java.util.LinkedHashMap;
-import com.google.common.collect.Streams;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,13 +40,21 @@ record PgIndexes(SystemCatalog database) {
       String usual =
           switch (type) {
             case GEOMETRY, GEOGRAPHY ->
-                "%s_%s%s_ops%s".formatted(method, type.sqlName(), method.equals("brin") ? "_inclusion" : "",
-                    type == Type.GEOMETRY && method.matches("gist|spgist|brin") ? "_2d" : "");
+                "%s_%s%s_ops%s"
+                    .formatted(
+                        method,
+                        type.sqlName(),
+                        method.equals("brin") ? "_inclusion" : "",
+                        type == Type.GEOMETRY && method.matches("gist|spgist|brin") ? "_2d" : "");
             case VARCHAR -> "text_ops";
             default -> CatalogType.name(type) + "_ops";
           };
       String name =
-          Lexer.tokens(element.options()).stream().map(Token::text).filter(word -> word.contains("_ops")).findFirst().orElse(usual);
+          Lexer.tokens(element.options()).stream()
+              .map(Token::text)
+              .filter(word -> word.contains("_ops"))
+              .findFirst()
+              .orElse(usual);
       return new OperatorClass(method, name, name.equals(usual));
     }
   }
@@ -136,7 +144,13 @@ record PgIndexes(SystemCatalog database) {
             "oid oid, opcmethod oid, opcname name, opcnamespace oid=11, opcowner oid=10, opcdefault bool",
             () ->
                 operatorClasses().entrySet().stream()
-                    .map(each -> row(each.getValue(), METHOD_OIDS.get(each.getKey().method), each.getKey().name, each.getKey().isDefault))),
+                    .map(
+                        each ->
+                            row(
+                                each.getValue(),
+                                METHOD_OIDS.get(each.getKey().method),
+                                each.getKey().name,
+                                each.getKey().isDefault))),
         new SystemView(
             "pg_catalog",
             "pg_indexes",
@@ -155,7 +169,9 @@ record PgIndexes(SystemCatalog database) {
   /** Numbers the operator classes that some index has. */
   private Map<OperatorClass, Long> operatorClasses() {
     Map<OperatorClass, Long> oids = new LinkedHashMap<>();
-    all().flatMap(Listed::operatorClasses).forEach(each -> oids.putIfAbsent(each, FIRST_CLASS_OID + oids.size()));
+    all()
+        .flatMap(Listed::operatorClasses)
+        .forEach(each -> oids.putIfAbsent(each, FIRST_CLASS_OID + oids.size()));
     return oids;
   }
 

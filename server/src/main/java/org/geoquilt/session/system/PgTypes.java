@@ -93,7 +93,8 @@ record PgTypes(SystemCatalog database) {
                     Type.DOUBLE,
                     Type.BYTEA,
                     Type.OID,
-                    Type.INT2VECTOR, Type.OIDVECTOR,
+                    Type.INT2VECTOR,
+                    Type.OIDVECTOR,
                     Type.UNKNOWN)
                 .contains(type);
     List<Conversion> all = List.of(Conversion.values());

@@ -38,9 +38,19 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
 
   /** Tools ask about PostgreSQL's predefined roles. Here only administrators have their rights. */
   private static final Set<String> ROLES_OF_POSTGRESQL =
-      Set.of("pg_checkpoint", "pg_database_owner", "pg_execute_server_program", "pg_monitor", "pg_read_all_data",
-          "pg_read_all_settings", "pg_read_all_stats", "pg_read_server_files", "pg_signal_backend",
-          "pg_stat_scan_tables", "pg_write_all_data", "pg_write_server_files");
+      Set.of(
+          "pg_checkpoint",
+          "pg_database_owner",
+          "pg_execute_server_program",
+          "pg_monitor",
+          "pg_read_all_data",
+          "pg_read_all_settings",
+          "pg_read_all_stats",
+          "pg_read_server_files",
+          "pg_signal_backend",
+          "pg_stat_scan_tables",
+          "pg_write_all_data",
+          "pg_write_server_files");
 
   /** One of the privileges that a call asks about. It is enough to have any of them. */
   private record Question(Privilege privilege, boolean toGrant) {}
@@ -193,7 +203,10 @@ record PrivilegeFunctions(SystemCatalog database, List<Expr> arguments) {
     Map<Long, Boolean> answers = new LinkedHashMap<>();
     new PgFunctions(database)
         .names()
-        .forEach(each -> answers.put(each.oid(), has(role, questions, each.oid(), Schema.PG_CATALOG, Grant.WHOLE)));
+        .forEach(
+            each ->
+                answers.put(
+                    each.oid(), has(role, questions, each.oid(), Schema.PG_CATALOG, Grant.WHOLE)));
     return lookUp(new OidAliases(database).ofSignature(fromEnd(2)), answers, Type.BOOLEAN);
   }
 

@@ -47,7 +47,10 @@ record RoutineViews(SystemCatalog database) {
   private Stream<UserFunction> shown() {
     return new PgFunctions(database)
         .all()
-        .filter(each -> database.authority().owns(each) || database.authority().has(Privilege.EXECUTE, each));
+        .filter(
+            each ->
+                database.authority().owns(each)
+                    || database.authority().has(Privilege.EXECUTE, each));
   }
 
   private Object[] routine(UserFunction function) {
@@ -75,7 +78,10 @@ record RoutineViews(SystemCatalog database) {
                 at + 1,
                 at < definition.parameters().size() ? "IN" : "OUT",
                 Strings.emptyToNull(parameter.name()),
-                definition.defaultOf((int) at).filter(_ -> database.authority().owns(function)).orElse(null)));
+                definition
+                    .defaultOf((int) at)
+                    .filter(_ -> database.authority().owns(function))
+                    .orElse(null)));
   }
 
   private Object[] ofRoutine(UserFunction function, Type type, Object... more) {

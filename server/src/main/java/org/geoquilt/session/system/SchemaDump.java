@@ -134,8 +134,11 @@ public record SchemaDump(
             .createStatement(namespace);
     rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
     if (!function.comment().isEmpty()) {
-      String comment = "COMMENT ON FUNCTION %s IS %s".formatted(function.sqlSignature(namespace), Quoting.literal(function.comment()));
-      rows.add(row(rows.size(), "comment", dumpedName(function, namespace).listed(), comment, null));
+      String comment =
+          "COMMENT ON FUNCTION %s IS %s"
+              .formatted(function.sqlSignature(namespace), Quoting.literal(function.comment()));
+      rows.add(
+          row(rows.size(), "comment", dumpedName(function, namespace).listed(), comment, null));
     }
   }
 

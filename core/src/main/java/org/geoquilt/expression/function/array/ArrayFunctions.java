@@ -55,7 +55,9 @@ public final class ArrayFunctions {
       }
       if (type.member() != null && !type.isVector()) {
         registry.define(MEMBER_COUNT, type).returns(INTEGER, row -> row.array(0).size());
-        registry.define(MEMBER, type, INTEGER).returns(type.member(), row -> at(row.array(0), row.integer(1)));
+        registry
+            .define(MEMBER, type, INTEGER)
+            .returns(type.member(), row -> at(row.array(0), row.integer(1)));
       }
     }
   }

@@ -10,6 +10,7 @@ import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
@@ -26,6 +27,9 @@ import org.geoquilt.expression.function.FunctionRegistry;
 public final class MathFunctions {
   /** Makes a number like {@code random()}'s from two of those. Only the planner calls it. */
   public static final String HASH_OF_DRAWS = "hash_of_draws";
+
+  /** Makes a value like {@code gen_random_uuid()}'s from such a number. */
+  public static final String UUID_OF_DRAW = "uuid_of_draw";
 
   private static final double RADIANS_PER_DEGREE = Math.PI / 180;
 
@@ -69,6 +73,14 @@ public final class MathFunctions {
     registry
         .define(HASH_OF_DRAWS, DOUBLE, DOUBLE)
         .returns(DOUBLE, row -> hashOfDraws(row.real(0), row.real(1)));
+    registry.define(UUID_OF_DRAW, DOUBLE).returns(Type.UUID, row -> uuidOfDraw(row.real(0)));
+  }
+
+  /** The fixed bits say that it is a random one. */
+  private static String uuidOfDraw(double draw) {
+    SplittableRandom bits = new SplittableRandom(Double.doubleToLongBits(draw));
+    return new UUID((bits.nextLong() & ~0xF000L) | 0x4000, (bits.nextLong() >>> 2) | Long.MIN_VALUE)
+        .toString();
   }
 
   private static double hashOfDraws(double one, double other) {

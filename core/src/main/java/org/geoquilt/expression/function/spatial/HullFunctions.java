@@ -17,6 +17,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
+import org.geoquilt.expression.function.spatial.algorithm.HullHoles;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Irregularities;
@@ -184,9 +185,12 @@ public final class HullFunctions {
     if (!(row.real(1) >= 0 && row.real(1) <= 1)) {
       throw Arguments.invalid("ST_ConcaveHull: the ratio must be within [0,1]");
     }
+    Geometry hull = ConcaveHull.concaveHullByLengthRatio(sites(row), row.real(1), false);
     return inOrderOf(
         row.shape(0),
-        ConcaveHull.concaveHullByLengthRatio(sites(row), row.real(1), row.truth(2, false)));
+        row.truth(2, false) && hull instanceof Polygon area && !area.isEmpty()
+            ? HullHoles.cut(area, sites(row), row.real(1))
+            : hull);
   }
 
   /** It reaches as far beyond the sites' box as that is long, or to the third argument. */

@@ -236,6 +236,8 @@ public final class LineworkFunctions {
   private static Geometry removePoint(Arguments row) {
     if (row.integer(1) < 0) {
       throw Arguments.invalid("ST_RemovePoint takes no negative index");
+    } else if (ShapeChecks.line(row.shape(0)).getNumPoints() == 2) {
+      throw Arguments.invalid("ST_RemovePoint leaves a line at least two points");
     }
     return edited(row, row.integer(1), 0, (all, at) -> all.remove((int) at));
   }

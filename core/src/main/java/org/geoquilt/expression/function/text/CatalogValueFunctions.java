@@ -1,8 +1,8 @@
 package org.geoquilt.expression.function.text;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.geoquilt.data.format.Keywords;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.FunctionRegistry;
@@ -32,7 +32,12 @@ public final class CatalogValueFunctions {
             Type.TEXT,
             row ->
                 row.array(0).stream()
-                    .map(oid -> Optional.ofNullable((Long) oid).flatMap(known -> Type.withOid(known.intValue())).map(Type::sqlName).orElse("???"))
+                    .map(
+                        oid ->
+                            Optional.ofNullable((Long) oid)
+                                .flatMap(known -> Type.withOid(known.intValue()))
+                                .map(Type::sqlName)
+                                .orElse("???"))
                     .collect(Collectors.joining(", ")));
     registry
         .defineSet("pg_options_to_table", Type.TEXT_ARRAY)

@@ -1,6 +1,5 @@
 package org.geoquilt.expression.function.text;
 
-import org.geoquilt.data.type.Type;
 import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.INTEGER;
 import static org.geoquilt.data.type.Type.TEXT;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.function.Arguments;

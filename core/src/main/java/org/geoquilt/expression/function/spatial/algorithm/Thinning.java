@@ -31,7 +31,9 @@ public final class Thinning {
 
   /** Null if all of it collapses. */
   public static Geometry thin(Geometry shape, boolean keepCollapsed, Rule rule) {
-    if (shape.isEmpty() || shape instanceof Point || (shape instanceof LineString && Geometries.vertexCount(shape) == 1)) {
+    if (shape.isEmpty()
+        || shape instanceof Point
+        || (shape instanceof LineString && Geometries.vertexCount(shape) == 1)) {
       return shape;
     }
     if (shape instanceof LineString) {

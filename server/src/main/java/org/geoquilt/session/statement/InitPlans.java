@@ -1,5 +1,7 @@
-package org.geoquilt.session.dml;
+package org.geoquilt.session.statement;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,33 +15,33 @@ import org.geoquilt.plan.Values;
 import org.geoquilt.session.state.SessionMemory;
 
 /**
- * PostgreSQL's InitPlans, for a part of a statement that is planned anew for each chunk of rows. An
- * uncorrelated subquery that might give other rows a second time runs only once, and all plans get
- * its rows. Each planning meets the same subqueries in the same order, so they are known by number.
+ * PostgreSQL's InitPlans, for the parts of a statement that are planned anew for each chunk of
+ * rows. An uncorrelated subquery that might give other rows a second time runs only once, and all
+ * plans get its rows. Each planning meets the same subqueries in the same order, so they are known
+ * by number.
  */
-final class InitPlans implements AutoCloseable {
+public final class InitPlans implements AutoCloseable {
   private final SessionMemory memory;
-  private final BiConsumer<Plan, Consumer<Batch>> query;
-  private final List<Plan> results = new ArrayList<>();
+  private final ListMultimap<Object, Plan> byPart = ArrayListMultimap.create();
   private long bytes;
 
-  InitPlans(SessionMemory memory, BiConsumer<Plan, Consumer<Batch>> query) {
+  InitPlans(SessionMemory memory) {
     this.memory = memory;
-    this.query = query;
   }
 
-  /** Returns what replaces those subqueries with their rows, for one planning. */
-  UnaryOperator<Plan> forPlanning() {
+  /** Returns what replaces those subqueries with their rows, for one planning of a part. */
+  public UnaryOperator<Plan> forPlanning(Object part, BiConsumer<Plan, Consumer<Batch>> query) {
+    List<Plan> results = byPart.get(part);
     AtomicInteger met = new AtomicInteger();
     return subquery -> {
       if (met.get() == results.size()) {
-        results.add(evaluate(subquery));
+        results.add(evaluate(subquery, query));
       }
       return results.get(met.getAndIncrement());
     };
   }
 
-  private Plan evaluate(Plan subquery) {
+  private Plan evaluate(Plan subquery, BiConsumer<Plan, Consumer<Batch>> query) {
     List<Batch> rows = new ArrayList<>();
     query.accept(
         subquery,
