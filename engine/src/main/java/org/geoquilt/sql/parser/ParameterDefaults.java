@@ -79,7 +79,7 @@ final class ParameterDefaults {
   private static void requireSameInEverySession(Expr value, Type target) {
     if (value.type() == target
         || !(isDate(value.type()) || isDate(target))
-        || value instanceof Expr.Constant(Object held, Type _) && held == null) {
+        || value.equals(new Expr.Constant(null, value.type()))) {
       return;
     }
     if (!(value instanceof Expr.Constant(String text, Type _)
