@@ -73,16 +73,20 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
       if (call == null) {
         return query;
       }
-      query =
-          withSetInFrom(call, query).orElse(null) instanceof List<Token> moved
-              ? moved
-              : TokenEdits.replaced(
-                  query, call.start(), endOf(call, query), subquery(call, query, nodes));
+      query = inlined(call, query, nodes);
     }
     throw new SqlException(
         SqlState.STATEMENT_TOO_COMPLEX,
         "a function calls itself, or the statement's functions come to more than %d calls or %d tokens"
             .formatted(MAX_CALLS, MAX_ADDED_TOKENS));
+  }
+
+  private List<Token> inlined(CallSite call, List<Token> query, NodeFactory nodes) {
+    return withSetInFrom(call, query)
+        .orElseGet(
+            () ->
+                TokenEdits.replaced(
+                    query, call.start(), endOf(call, query), subquery(call, query, nodes)));
   }
 
   /** A SELECT of nothing but a set of single values is one from that set. */
