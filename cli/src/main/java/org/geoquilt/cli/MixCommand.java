@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.bench.mix.Mix;
+import org.geoquilt.bench.peak.Failover;
 import org.geoquilt.bench.peak.Gateways;
 import org.geoquilt.bench.peak.Peak;
 import org.geoquilt.bench.peak.PeakTraffic;
@@ -69,9 +70,8 @@ final class MixCommand implements Callable<Integer> {
               + " with --rate or --feed.")
   Integer verify;
 
-  // This lets several machines share the check, which takes minutes for each answer at scale 1. It
-  // is
-  // off by default, since the run then checks no answer itself. See
+  // This lets several machines share the check, which takes minutes for each answer at scale 1.
+  // It is off by default, since the run then checks no answer itself. See
   // journal/checking-answers-at-scale.md.
   @Option(
       names = "--save-samples",
@@ -79,6 +79,15 @@ final class MixCommand implements Callable<Integer> {
       description =
           "Save Peak's sampled answers in this new directory, for check-samples, instead of checking them.")
   Path sampleDirectory;
+
+  // Turn this on when gateways are made to fail, to see how long their clients wait. It is off by
+  // default, since Peak counts every error as a miss. See journal/peak-under-faults.md.
+  @Option(
+      names = "--fail-over",
+      description =
+          "Send a request of Peak again through the next gateway, if its own is lost, cut off, or"
+              + " silent for 1.5 s. Its wait goes on meanwhile.")
+  boolean failsOver;
 
   @Option(
       names = "--reference",
@@ -110,7 +119,18 @@ final class MixCommand implements Callable<Integer> {
             PeakTraffic.USUAL_PATIENCE,
             trafficSeed,
             requireNonNullElse(verify, PEAK_SAMPLES));
-    Peak peak = new Peak(Gateways.of(target.server()), data.atlas(), traffic, System.out);
+    Gateways gateways = Gateways.of(target.server());
+    if (!failsOver) {
+      return runPeak(gateways, traffic);
+    }
+    try (Failover failover = Failover.watch(gateways)) {
+      return runPeak(gateways.with(failover), traffic);
+    }
+  }
+
+  private int runPeak(Gateways gateways, PeakTraffic traffic)
+      throws IOException, InterruptedException {
+    Peak peak = new Peak(gateways, data.atlas(), traffic, System.out);
     if (sampleDirectory != null) {
       if (Files.exists(sampleDirectory)) {
         throw new IllegalArgumentException(

@@ -8,8 +8,11 @@ import org.geoquilt.bench.mix.BenchClient;
  * It is for one thread, but any other may close it.
  */
 final class GatewayLink implements AutoCloseable {
+  /** A gateway gives this SQLSTATE when it cannot reach the catalog or a tile. */
+  private static final String UNREACHABLE = "58000";
+
   private final Gateways gateways;
-  private int gateway;
+  private volatile int gateway;
   private volatile BenchClient client;
   private volatile boolean closed;
 
@@ -17,12 +20,20 @@ final class GatewayLink implements AutoCloseable {
   GatewayLink(Gateways gateways, int number) {
     this.gateways = gateways;
     gateway = number % gateways.count();
+    gateways.failover().ifPresent(failover -> failover.add(this));
   }
 
   /** Whether an error leaves it unknown what the server did, as a lost connection does. */
   static boolean isOutcomeUnknown(SQLException error) {
     String state = error.getSQLState();
     return state == null || state.startsWith("08") || state.startsWith("57P");
+  }
+
+  /** Whether a request that got this error is to be sent again, through the next gateway. */
+  boolean failsOver(SQLException error) {
+    return gateways.failover().isPresent()
+        && !closed
+        && (isOutcomeUnknown(error) || UNREACHABLE.equals(error.getSQLState()));
   }
 
   int gateway() {
@@ -32,6 +43,9 @@ final class GatewayLink implements AutoCloseable {
   BenchClient client() throws SQLException {
     for (int tried = 1; client == null && !closed; tried++) {
       try {
+        if (gateways.failover().filter(failover -> failover.isSilent(gateway)).isPresent()) {
+          throw new SQLException("gateway " + gateway + " is silent", "08001");
+        }
         client = new BenchClient(gateways.connector().open(gateway));
       } catch (SQLException e) {
         gateway = (gateway + 1) % gateways.count();
@@ -43,7 +57,7 @@ final class GatewayLink implements AutoCloseable {
     BenchClient open = client;
     if (closed || open == null) {
       disconnect();
-      throw new SQLException("the run is over", "08003");
+      throw new SQLException("the connection was given up", "08003");
     }
     return open;
   }
@@ -51,12 +65,22 @@ final class GatewayLink implements AutoCloseable {
   /** Makes the link ready for the next request, after one has failed. */
   void recoverFrom(SQLException error) {
     try {
-      if (isOutcomeUnknown(error) || client == null) {
+      if (failsOver(error)) {
+        disconnect();
+        gateway = (gateway + 1) % gateways.count();
+      } else if (isOutcomeUnknown(error) || client == null) {
         disconnect();
       } else {
         client().execute("ROLLBACK");
       }
     } catch (SQLException e) {
+      disconnect();
+    }
+  }
+
+  /** Fails the request that is running at this gateway, if any. Any thread may call it. */
+  void breakIfAt(int silentGateway) {
+    if (gateway == silentGateway) {
       disconnect();
     }
   }

@@ -2,10 +2,15 @@ package org.geoquilt.bench.peak;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 import org.geoquilt.bench.mix.BenchServer;
 
-/** The gateways of a cluster, numbered from 0. */
-public record Gateways(int count, Connector connector) {
+/**
+ * The gateways of a cluster, numbered from 0.
+ *
+ * @param failover if it is present, a request whose gateway fails is sent again through the next
+ */
+public record Gateways(int count, Connector connector, Optional<Failover> failover) {
   /** Opens connections. */
   public interface Connector {
     /** Connects to this gateway and no other. */
@@ -13,6 +18,10 @@ public record Gateways(int count, Connector connector) {
   }
 
   public static Gateways of(BenchServer server) {
-    return new Gateways(server.gateways().size(), server::openOnly);
+    return new Gateways(server.gateways().size(), server::openOnly, Optional.empty());
+  }
+
+  public Gateways with(Failover failover) {
+    return new Gateways(count, connector, Optional.of(failover));
   }
 }

@@ -120,6 +120,15 @@ final class QueryRequests implements RequestSource {
     }
 
     @Override
+    public void sendAgain(GatewayLink link) throws SQLException {
+      if (sampled) {
+        sampled = false;
+        returnSlot(query);
+      }
+      send(link);
+    }
+
+    @Override
     public void followUp(GatewayLink link) {
       if (sampled && (answer == null || !keepSample(link))) {
         returnSlot(query);

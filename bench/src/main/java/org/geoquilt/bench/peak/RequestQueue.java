@@ -24,15 +24,28 @@ record RequestQueue(
       }
       RequestSource.Request request = source.prepare(next.get());
       clock.sleepUntil(next.get().due());
+      send(request, link, wait);
+      request.followUp(link);
+    }
+  }
+
+  private void send(RequestSource.Request request, GatewayLink link, WaitTable.Wait wait)
+      throws InterruptedException {
+    for (boolean first = true, again = true; again; first = false) {
       try {
-        request.send(link);
+        if (first) {
+          request.send(link);
+        } else {
+          request.sendAgain(link);
+        }
         wait.answered(clock.now());
+        return;
       } catch (SQLException e) {
-        wait.failed(e);
+        again = link.failsOver(e);
+        wait.failed(e, again);
         link.recoverFrom(e);
         Thread.sleep(MILLIS_AFTER_ERROR);
       }
-      request.followUp(link);
     }
   }
 

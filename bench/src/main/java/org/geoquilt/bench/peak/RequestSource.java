@@ -10,6 +10,9 @@ interface RequestSource {
     /** Does the part that is timed. */
     void send(GatewayLink link) throws SQLException;
 
+    /** Does that part again, after an attempt whose gateway failed. */
+    void sendAgain(GatewayLink link) throws SQLException;
+
     /** Does what must follow on the same connection, whether or not {@link #send} failed. */
     void followUp(GatewayLink link) throws InterruptedException;
   }

@@ -47,9 +47,10 @@ final class WaitTable {
       }
     }
 
-    void failed(SQLException error) {
+    /** An error is listed even if its request is sent again, but only a last one is a miss. */
+    void failed(SQLException error, boolean isSentAgain) {
       if (!closed) {
-        failed = true;
+        failed = !isSentAgain;
         String cause = kind.label() + " " + error.getSQLState();
         if (errors.add(cause, 1) < ERRORS_PRINTED) {
           out.printf(Locale.ROOT, "FAILED %s, due at %.1f s: %s%n", cause, due, error.getMessage());

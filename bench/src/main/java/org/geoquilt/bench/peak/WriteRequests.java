@@ -211,12 +211,26 @@ final class WriteRequests {
       try {
         attempt(link, false);
       } catch (SQLException e) {
-        if (!GatewayLink.isOutcomeUnknown(e) && !(write instanceof Write.LateLoad)) {
+        boolean isSentAgain = GatewayLink.isOutcomeUnknown(e) || link.failsOver(e);
+        if (!isSentAgain && !(write instanceof Write.LateLoad)) {
           log.refused(write);
           idle.add(label);
           ended = true;
         }
         throw e;
+      }
+    }
+
+    @Override
+    public void sendAgain(GatewayLink link) throws SQLException {
+      try {
+        attempt(link, true);
+      } catch (SQLException e) {
+        if (!ALREADY_COMMITTED.equals(e.getSQLState())) {
+          throw e;
+        }
+        acknowledge(link);
+        link.recoverFrom(e);
       }
     }
 
@@ -226,11 +240,8 @@ final class WriteRequests {
       while (!ended) {
         Thread.sleep(RETRY_PAUSE);
         try {
-          attempt(link, true);
+          sendAgain(link);
         } catch (SQLException e) {
-          if (ALREADY_COMMITTED.equals(e.getSQLState())) {
-            acknowledge(link);
-          }
           link.recoverFrom(e);
         }
       }

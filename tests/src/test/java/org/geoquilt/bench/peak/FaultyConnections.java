@@ -22,7 +22,8 @@ final class FaultyConnections {
   private FaultyConnections() {}
 
   static Gateways plant(Gateways sound, Plant plant) {
-    return new Gateways(sound.count(), gateway -> wrap(sound.connector().open(gateway), plant));
+    return new Gateways(
+        sound.count(), gateway -> wrap(sound.connector().open(gateway), plant), sound.failover());
   }
 
   private static Connection wrap(Connection connection, Plant plant) {

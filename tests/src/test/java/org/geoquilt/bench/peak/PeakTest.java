@@ -248,25 +248,42 @@ class PeakTest {
 
   @Test
   void testWritesOfUnknownOutcomeAreStoredOnce() throws InterruptedException {
-    AtomicInteger writes = new AtomicInteger();
-    Plant losesConnections =
-        (sql, sound) -> {
-          if (!sql.matches("(?s)(INSERT|UPDATE|DELETE).*")) {
-            return sound.run(sql);
-          }
-          int turn = writes.getAndIncrement() % 4;
-          Object result = turn == 1 ? null : sound.run(sql);
-          if (turn <= 1) {
-            throw new SQLException("planted", "08006");
-          }
-          return result;
-        };
-
-    Outcome outcome = run(writesOnly(4, 1), losesConnections);
+    Outcome outcome = run(writesOnly(4, 1), losesConnections());
 
     outcome.assertPassed();
     assertThat(outcome.count("failed")).as(outcome.printed).isPositive();
     assertThat(outcome.count("unresolved")).as(outcome.printed).isZero();
+  }
+
+  @Test
+  void testFailoverSendsWritesAgainAndStoresThemOnce() throws InterruptedException {
+    Gateways sound = Gateways.of(server);
+    try (Failover failover = Failover.watch(sound)) {
+      Gateways faulty = FaultyConnections.plant(sound.with(failover), losesConnections());
+
+      Outcome outcome = run(faulty, writesOnly(4, 1));
+
+      outcome.assertPassed();
+      assertThat(outcome.printed).containsPattern("errors: .*08006");
+      assertThat(outcome.count("failed")).as(outcome.printed).isZero();
+      assertThat(outcome.count("unresolved")).as(outcome.printed).isZero();
+    }
+  }
+
+  /** Of four writes, one loses its connection after it has run, and one before. */
+  private static Plant losesConnections() {
+    AtomicInteger writes = new AtomicInteger();
+    return (sql, sound) -> {
+      if (!sql.matches("(?s)(INSERT|UPDATE|DELETE).*")) {
+        return sound.run(sql);
+      }
+      int turn = writes.getAndIncrement() % 4;
+      Object result = turn == 1 ? null : sound.run(sql);
+      if (turn <= 1) {
+        throw new SQLException("planted", "08006");
+      }
+      return result;
+    };
   }
 
   @Test
