@@ -43,6 +43,11 @@ final class MixCommand implements Callable<Integer> {
       description = "Queries a second, at random moments. Without it, analysts have no think time.")
   Double rate;
 
+  @Option(
+      names = "--queue-timeout",
+      description = "In Peak, the milliseconds for which a query may wait for its turn; 0 for ever.")
+  int queueTimeout;
+
   @Option(names = "--feed", description = "Loads of about 100 sightings a second.")
   Double feed;
 
@@ -118,7 +123,8 @@ final class MixCommand implements Callable<Integer> {
             Duration.ofSeconds(seconds),
             PeakTraffic.USUAL_PATIENCE,
             trafficSeed,
-            requireNonNullElse(verify, PEAK_SAMPLES));
+            requireNonNullElse(verify, PEAK_SAMPLES),
+            Duration.ofMillis(queueTimeout));
     Gateways gateways = Gateways.of(target.server());
     if (!failsOver) {
       return runPeak(gateways, traffic);

@@ -115,17 +115,23 @@ public final class Optimizer {
     return resolved;
   }
 
+  /** Adaptive, when a stage's broadcasts have become values: the stage with its final keys. */
+  public static Gather pruneStage(Gather stage, Snapshot snapshot) {
+    KeyRanges ranges = PartitionPruning.atRunTime(stage, Concealment.forPlanning(stage, snapshot));
+    return new Gather(stage.task(), new Gather.Pruning(ranges, false));
+  }
+
   /**
-   * Adaptive, just before a stage's tasks are sent, when its broadcasts have become values: the
-   * stage with its final keys, and with the subjoins that are worth broadcasting.
+   * Adaptive, just before a {@linkplain #pruneStage pruned} stage's tasks are sent: the stage with
+   * the subjoins that are worth broadcasting.
    */
   public static Gather adaptStage(Gather stage, Snapshot snapshot, TaskContext gateway) {
-    KeyRanges ranges = PartitionPruning.atRunTime(stage, Concealment.forPlanning(stage, snapshot));
+    KeyRanges ranges = stage.pruning().ranges();
     long tiles = snapshot.layout().countTouching(ranges);
     int workers = (int) Math.ceilDiv(gateway.workers() * tiles, snapshot.layout().tiles().size());
     Plan task = new BroadcastSubjoin(snapshot, gateway, ranges, workers).addTo(stage.task());
     task = new LongEdgeBroadcast(snapshot, gateway, LongEdgeBroadcast.BULGES).addTo(task);
-    return new Gather(task, new Gather.Pruning(ranges, false));
+    return new Gather(task, stage.pruning());
   }
 
   /** Adaptive, just before the gateway opens a spatial operator of its own. */

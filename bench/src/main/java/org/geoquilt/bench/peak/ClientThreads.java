@@ -37,7 +37,12 @@ final class ClientThreads implements AutoCloseable {
 
   /** Adds a thread. Threads go to the gateways by turns, beginning with the first. */
   void add(Work work) {
-    GatewayLink link = new GatewayLink(gateways, links.size());
+    add(work, gateways);
+  }
+
+  /** The same, with connections that are set up in another way. */
+  void add(Work work, Gateways own) {
+    GatewayLink link = new GatewayLink(own, links.size());
     links.add(link);
     threads.add(
         Thread.ofPlatform()

@@ -1,5 +1,7 @@
 package org.geoquilt.bench.peak;
 
+import java.sql.Statement;
+import java.time.Duration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -15,6 +17,22 @@ public record Gateways(int count, Connector connector, Optional<Failover> failov
   public interface Connector {
     /** Connects to this gateway and no other. */
     Connection open(int gateway) throws SQLException;
+  }
+
+  /** Returns the same gateways, whose sessions refuse a query after so long in their queue. */
+  Gateways withQueueTimeout(Duration limit) {
+    return limit.isZero() ? this : new Gateways(count, gateway -> open(gateway, limit));
+  }
+
+  private Connection open(int gateway, Duration queueTimeout) throws SQLException {
+    Connection connection = connector.open(gateway);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET geoquilt.queue_timeout = " + queueTimeout.toMillis());
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   public static Gateways of(BenchServer server) {

@@ -115,7 +115,11 @@ public final class Peak {
           traffic.queryRate() == PeakTraffic.NO_THINK_TIME
               ? Arrivals.onDemand(clock, length, random.split())
               : Arrivals.poisson(traffic.queryRate(), length, random.split());
-      addQueue(clients, traffic.analysts(), arrivals, queries);
+      Gateways hurried = gateways.withQueueTimeout(traffic.queueTimeout());
+      RequestQueue queue = newQueue(arrivals, queries);
+      for (int analyst = 0; analyst < traffic.analysts(); analyst++) {
+        clients.add(queue::serve, hurried);
+      }
     }
     addQueue(
         clients,
@@ -134,11 +138,16 @@ public final class Peak {
         writes.lateLoads(before.lateLoads()));
   }
 
-  private void addQueue(
-      ClientThreads clients, int connections, Arrivals arrivals, RequestSource source) {
+  private RequestQueue newQueue(Arrivals arrivals, RequestSource source) {
     RequestQueue queue =
         new RequestQueue(arrivals, source, waits, clock, length + RunClock.seconds(LONGEST_WAIT));
     queues.add(queue);
+    return queue;
+  }
+
+  private void addQueue(
+      ClientThreads clients, int connections, Arrivals arrivals, RequestSource source) {
+    RequestQueue queue = newQueue(arrivals, source);
     for (int connection = 0; connection < connections; connection++) {
       clients.add(queue::serve);
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param loadEvery the time for each pair of late loads; zero for none
  * @param patience how long each untimed step waits for the server
  * @param samples how many answers are checked
+ * @param queueTimeout the analysts' {@code geoquilt.queue_timeout}; zero for none
  */
 public record PeakTraffic(
     int analysts,
@@ -21,7 +22,8 @@ public record PeakTraffic(
     Duration length,
     Duration patience,
     long seed,
-    int samples) {
+    int samples,
+    Duration queueTimeout) {
   /** As the rate of queries: each analyst sends the next one when the last is answered. */
   public static final double NO_THINK_TIME = Double.POSITIVE_INFINITY;
 
@@ -42,6 +44,13 @@ public record PeakTraffic(
     requireWithin("--load-every", (double) loadEvery.toSeconds(), 0, LONGEST.toSeconds());
     requireWithin("--seconds", (double) length.toSeconds(), 1, LONGEST.toSeconds());
     requireWithin("--verify", samples, 0, MOST_SAMPLES);
+  }
+
+  /** For analysts who wait for as long as it takes. */
+  public PeakTraffic(
+      int analysts, double queryRate, int writers, double feedRate, double correctionRate,
+      Duration loadEvery, Duration length, Duration patience, long seed, int samples) {
+    this(analysts, queryRate, writers, feedRate, correctionRate, loadEvery, length, patience, seed, samples, Duration.ZERO);
   }
 
   private static void requireWithin(String option, double value, long least, long most) {

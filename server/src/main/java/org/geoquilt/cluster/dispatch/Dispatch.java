@@ -363,7 +363,12 @@ final class Dispatch implements BatchSource {
 
   /** Stops the running tasks. The scope must already be cancelled, or they would be retried. */
   void cancel() {
-    running.forEach(TaskAttempt::cancel);
+    for (TaskAttempt attempt : running) {
+      if (!attempt.hasReported()) {
+        scope.progress().noteQueued(attempt.elapsedNanos());
+      }
+      attempt.cancel();
+    }
   }
 
   @Override

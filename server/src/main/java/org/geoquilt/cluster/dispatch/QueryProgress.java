@@ -38,7 +38,7 @@ public final class QueryProgress {
     return new Share();
   }
 
-  /** Hears how long a task that has ended waited for its first turn on its worker. */
+  /** Hears how long a task waited for its first turn, or until its query was given up. */
   public synchronized void noteQueued(long nanos) {
     longestQueuedNanos = Math.max(longestQueuedNanos, nanos);
   }

@@ -136,7 +136,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   }
 
   private BatchSource gather(Gather planned) {
-    Gather stage = Optimizer.adaptStage(planned, snapshot(), this);
+    Gather pruned = Optimizer.pruneStage(planned, snapshot());
+    // Adapting it may send tasks too, whose work would be lost if the stage were then refused.
+    awaitAdmission(isNarrow(pruned.pruning().ranges(), pruned.task()));
+    Gather stage = Optimizer.adaptStage(pruned, snapshot(), this);
     return delegate(stage.pruning().ranges(), stage.task());
   }
 
@@ -176,8 +179,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     if (origin.depth > MAX_DEPTH) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "tasks are nested too deeply");
     }
-    boolean narrow =
-        isNarrow(ranges) || (origin.depth == 0 && Optimizer.isPointLookup(plan, snapshot()));
+    boolean narrow = isNarrow(ranges, plan);
     awaitAdmission(narrow);
     Map<Long, byte[]> tables = new HashMap<>();
     ReferencedTables.of(plan).forEach(id -> tables.put(id, encodedTable(id)));
@@ -195,6 +197,10 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
     dispatches.add(dispatch);
     start.accept(dispatch);
     return dispatch;
+  }
+
+  private boolean isNarrow(KeyRanges ranges, Plan plan) {
+    return isNarrow(ranges) || (origin.depth == 0 && Optimizer.isPointLookup(plan, snapshot()));
   }
 
   /** A plan, as the tasks for these ranges carry it. */

@@ -33,6 +33,14 @@ final class AdmissionQueue {
    */
   static final Duration LONG_QUEUE = Duration.ofSeconds(2);
 
+  /** Hurried queries close places sooner, but not for less, or workers would run out of tasks. */
+  private static final Duration SHORTEST_LONG_QUEUE = Duration.ofMillis(250);
+
+  private static final int QUERIES_IN_USUAL_RUN = 16;
+
+  /** Most queries run for less than this many times the mean. */
+  private static final double RUN_OVER_MEAN = 1.5;
+
   /**
    * A query keeps its place while it waits for short tasks, however long their queues are, or a
    * slow cluster would admit more. One that does anything else gives it up after this time.
@@ -74,6 +82,7 @@ final class AdmissionQueue {
   private final Map<GatewayScope, Long> places = new HashMap<>();
 
   private int openPlaces = PLACES;
+  private long meanRunNanos;
   private long turns;
   private long lastReview;
 
@@ -95,8 +104,8 @@ final class AdmissionQueue {
   }
 
   /**
-   * Admits, queues or refuses the current thread's query. The thread is unparked at its turn. Only
-   * this refuses, and only a query that has never been let in.
+   * Admits, queues or refuses the current thread's query. The thread is unparked at its turn. A
+   * query that has once been let in is never refused.
    */
   void add(GatewayScope query, long now) {
     UserQueue user = users.computeIfAbsent(query.principal().user(), _ -> new UserQueue());
@@ -107,19 +116,38 @@ final class AdmissionQueue {
     admitAll(now);
   }
 
-  /** Looks for a free place on behalf of a queued query. */
+  /**
+   * Looks for a free place on behalf of a queued query. If it has waited too long for its own
+   * limits, it is refused instead.
+   */
   void recheck(GatewayScope query, long now) {
-    if (isQueued(query)
-        && users.get(query.principal().user()).queued.firstEntry().getKey().equals(query)) {
+    UserQueue user = users.get(query.principal().user());
+    if (isQueued(query) && user.queued.firstEntry().getKey().equals(query)) {
       admitAll(now);
     }
+    if (isQueued(query) && !query.wasAdmitted()) {
+      Duration limit = usefulWait(query);
+      if (Duration.ofNanos(now - user.queued.get(query).arrived).compareTo(limit) > 0) {
+        throw overloaded(query, user, limit);
+      }
+    }
+  }
+
+  private Duration usefulWait(GatewayScope query) {
+    return query.timeLimits().usefulWait(Duration.ofNanos((long) (RUN_OVER_MEAN * meanRunNanos)));
   }
 
   void remove(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
-    if (places.remove(query) != null) {
-      boolean waitedLong = query.progress().longestQueuedNanos() > LONG_QUEUE.toNanos();
+    Long admittedAt = places.remove(query);
+    if (admittedAt != null) {
+      Duration bearable = Comparators.min(query.timeLimits().waitOnWorkers(), LONG_QUEUE);
+      boolean waitedLong =
+          query.progress().longestQueuedNanos()
+              > Comparators.max(bearable, SHORTEST_LONG_QUEUE).toNanos();
       openPlaces = Math.clamp(openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
+      long ran = Math.min(now - admittedAt, 2 * LONG_QUEUE.toNanos());
+      meanRunNanos += (ran - meanRunNanos) / QUERIES_IN_USUAL_RUN;
     }
     if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
       if (user.running.isEmpty() && user.queued.isEmpty()) {
@@ -132,11 +160,11 @@ final class AdmissionQueue {
   /**
    * A query that would run out of time in the queue is spared the wait, and the workers its work.
    */
-  private static void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
+  private void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
     if (user.queued.isEmpty()) {
       return;
     }
-    Duration limit = Comparators.min(query.timeLimit(), LONGEST_WAIT);
+    Duration limit = Comparators.min(usefulWait(query), LONGEST_WAIT);
     Waiter first = user.queued.firstEntry().getValue();
     long waited = now - first.arrived;
     if (waited < Comparators.min(LEAST_EVIDENCE, limit.dividedBy(2)).toNanos()) {

@@ -57,7 +57,7 @@ public final class GatewayScope extends QueryScope {
   private volatile long leftAtAge = ATTENDED;
 
   private ExchangeLimits limits = ExchangeLimits.USUAL;
-  private Duration timeLimit = QueryRequest.NO_TIME_LIMIT;
+  private TimeLimits timeLimits = TimeLimits.NONE;
   private StageProfile profile;
 
   /** Whether any stage was wide. The later ones then keep its place, and do not queue again. */
@@ -214,13 +214,12 @@ public final class GatewayScope extends QueryScope {
     receivedRows += rows - 1;
   }
 
-  void limitTime(Duration left) {
-    timeLimit = left;
+  void limitTime(TimeLimits limits) {
+    timeLimits = limits;
   }
 
-  /** Returns how long its statement had left when the query was made. */
-  Duration timeLimit() {
-    return timeLimit;
+  TimeLimits timeLimits() {
+    return timeLimits;
   }
 
   void limitExchanges(ExchangeLimits others) {

@@ -13,7 +13,7 @@ import org.geoquilt.plan.Plan;
  * @param plan the logical plan, as the SQL layer made it
  * @param snapshot which the caller keeps pinned until it has closed the query
  * @param sql the statement's text, for {@code system.queries}
- * @param timeLimit when the caller will cancel it, so that it is refused if it cannot start by then
+ * @param timeLimits it is refused if its turn would come too late for them
  * @param evenShares whether mirrors get equal parts of their region, however slow or busy they are
  */
 public record QueryRequest(
@@ -22,10 +22,8 @@ public record QueryRequest(
     Client client,
     String sql,
     ExchangeLimits exchangeLimits,
-    Duration timeLimit,
+    TimeLimits timeLimits,
     boolean evenShares) {
-  public static final Duration NO_TIME_LIMIT = ChronoUnit.FOREVER.getDuration();
-
   /** The session that asks. */
   public record Client(Principal principal, int pid, String applicationName) {}
 
@@ -35,7 +33,7 @@ public record QueryRequest(
 
   public QueryRequest(
       Plan plan, Snapshot snapshot, Client client, String sql, ExchangeLimits exchangeLimits) {
-    this(plan, snapshot, client, sql, exchangeLimits, NO_TIME_LIMIT, false);
+    this(plan, snapshot, client, sql, exchangeLimits, TimeLimits.NONE, false);
   }
 
   public String user() {

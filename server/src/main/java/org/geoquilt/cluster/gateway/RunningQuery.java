@@ -63,7 +63,7 @@ final class RunningQuery implements Query, QueryLog.Entry {
     this.plan = plan;
     this.scope = scope;
 
-    scope.limitTime(request.timeLimit());
+    scope.limitTime(request.timeLimits());
     if (request.evenShares()) {
       scope.ignoreLoad();
     }

@@ -38,6 +38,13 @@ public record Setting(
   static final String LOCK_TIMEOUT = "lock_timeout";
 
   /**
+   * Refuses a query that would wait longer for its turn, which keeps a pool's connections free for
+   * windows under overload. It is off by default, since most clients would rather wait than fail.
+   * Set it where people wait for a shared pool. See journal/refusing-in-time.md.
+   */
+  public static final String QUEUE_TIMEOUT = "geoquilt.queue_timeout";
+
+  /**
    * Gives mirrors equal parts of their region, so that a query's counters are the same from run to
    * run. It is off by default, since a slow or cold mirror then holds the query up. Turn it on to
    * compare plans. See journal/routing-by-milliseconds.md.
@@ -115,6 +122,7 @@ public record Setting(
               // There
               // is no gain to measure; see journal/row-locks.md.
               free(LOCK_TIMEOUT, "0", DURATION.pattern()),
+              free(QUEUE_TIMEOUT, "0", DURATION.pattern()),
               free(IDLE_TIMEOUT, "12h", DURATION.pattern()),
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
@@ -274,6 +282,7 @@ public record Setting(
     return name.equals(STATEMENT_TIMEOUT)
         || name.equals(IDLE_TIMEOUT)
         || name.equals(LOCK_TIMEOUT)
+        || name.equals(QUEUE_TIMEOUT)
         || name.equals(BUSY_TIMEOUT);
   }
 

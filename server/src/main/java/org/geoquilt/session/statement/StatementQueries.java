@@ -1,5 +1,7 @@
 package org.geoquilt.session.statement;
 
+import java.time.Duration;
+import org.geoquilt.cluster.gateway.TimeLimits;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -143,8 +145,15 @@ public final class StatementQueries {
             settings.get(Setting.APPLICATION_NAME)),
         context.text(),
         ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))),
-        cancellation.timeLeft().filter(_ -> !declaring).orElse(QueryRequest.NO_TIME_LIMIT),
+        timeLimits(),
         settings.wantsEvenShares());
+  }
+
+  private TimeLimits timeLimits() {
+    Duration turn = settings.duration(Setting.QUEUE_TIMEOUT);
+    return new TimeLimits(
+        cancellation.timeLeft().filter(_ -> !declaring).orElse(TimeLimits.FOREVER),
+        turn.isZero() ? TimeLimits.FOREVER : turn);
   }
 
   private void noteCopies(Plan plan) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.gateway;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,10 +167,59 @@ class AdmissionTest {
     now.set(Duration.ofMillis(600).toNanos());
 
     GatewayScope hurried = query("ann");
-    hurried.limitTime(Duration.ofSeconds(1));
+    hurried.limitTime(new TimeLimits(Duration.ofSeconds(1), TimeLimits.FOREVER));
     assertThatThrownBy(() -> hurried.awaitAdmission(false)).hasMessageContaining("within 1000 ms");
     var _ = queued(waiting.get(2));
     waiting.forEach(each -> each.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough")));
+  }
+
+  private GatewayScope hurried(Duration answer, Duration turn) {
+    GatewayScope query = query("ann");
+    query.limitTime(new TimeLimits(answer, turn));
+    return query;
+  }
+
+  @Test
+  void testQueryLeavesTheQueueAtItsQueueTimeout() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(Admission.MOST_RUNNING);
+    Future<?> patient = queued(query("ann"));
+    Future<?> hurried = queued(hurried(TimeLimits.FOREVER, Duration.ofSeconds(1)));
+
+    now.set(Duration.ofMillis(1001).toNanos());
+
+    assertThatThrownBy(() -> hurried.get(1, TimeUnit.MINUTES))
+        .hasMessageContaining("within 1000 ms");
+    running.getFirst().leaveAdmission();
+    patient.get();
+  }
+
+  /** It could start within its second, and would be cancelled half way. */
+  @Test
+  void testQueryThatCouldNotEndInTimeIsRefused() {
+    List<GatewayScope> running = new ArrayList<>(fillPlaces(Admission.MOST_RUNNING));
+    now.addAndGet(Duration.ofMillis(400).toNanos());
+    running.forEach(GatewayScope::leaveAdmission);
+    running.replaceAll(_ -> running("ann"));
+    Future<?> entry = queued(hurried(Duration.ofSeconds(1), TimeLimits.FOREVER));
+
+    now.addAndGet(Duration.ofMillis(600).toNanos());
+
+    assertThatThrownBy(() -> entry.get(1, TimeUnit.MINUTES)).hasMessageContaining("within 500 ms");
+  }
+
+  @Test
+  void testHurriedQueriesKeepTheWorkersQueuesShorter() {
+    for (GatewayScope query : fillPlaces(Admission.MOST_RUNNING)) {
+      query.limitTime(new TimeLimits(TimeLimits.FOREVER, Duration.ofSeconds(1)));
+      query.progress().noteQueued(AdmissionQueue.LONG_QUEUE.toNanos() / 2);
+      query.leaveAdmission();
+    }
+    List<GatewayScope> few =
+        Stream.generate(() -> running("ann")).limit(Admission.LEAST_WIDE_PLACES).toList();
+
+    var _ = queued(query("ann"));
+
+    few.forEach(GatewayScope::leaveAdmission);
   }
 
   private static void assertStillWaits(Future<?> entry) {

@@ -1,0 +1,30 @@
+package org.geoquilt.cluster.gateway;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * How long a query's client is willing to wait, from when the query is made.
+ *
+ * @param answer after this long its statement is cancelled
+ * @param turn after this long in its gateway's queue it is refused. Once it runs, it may go on
+ */
+public record TimeLimits(Duration answer, Duration turn) {
+  public static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
+  public static final TimeLimits NONE = new TimeLimits(FOREVER, FOREVER);
+
+  /**
+   * Returns the longest wait for a turn that is of any use, if queries usually run for so long. A
+   * query that is cancelled half way has only wasted the workers' time. This one may be quicker
+   * than the others, though, so it may always wait for half of its time.
+   */
+  Duration usefulWait(Duration usualRun) {
+    return Comparators.min(turn, answer.minus(Comparators.min(usualRun, answer.dividedBy(2))));
+  }
+
+  /** Returns the part of the limits that its tasks may spend in the workers' queues. */
+  Duration waitOnWorkers() {
+    return Comparators.min(turn.dividedBy(2), answer.dividedBy(4));
+  }
+}
