@@ -45,7 +45,8 @@ final class MixCommand implements Callable<Integer> {
 
   @Option(
       names = "--queue-timeout",
-      description = "In Peak, the milliseconds for which a query may wait for its turn; 0 for ever.")
+      description =
+          "In Peak, the milliseconds for which a query may wait for its turn; 0 for ever.")
   int queueTimeout;
 
   @Option(names = "--feed", description = "Loads of about 100 sightings a second.")

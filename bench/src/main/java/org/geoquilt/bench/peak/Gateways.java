@@ -1,9 +1,9 @@
 package org.geoquilt.bench.peak;
 
-import java.sql.Statement;
-import java.time.Duration;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.Optional;
 import org.geoquilt.bench.mix.BenchServer;
 
@@ -21,7 +21,7 @@ public record Gateways(int count, Connector connector, Optional<Failover> failov
 
   /** Returns the same gateways, whose sessions refuse a query after so long in their queue. */
   Gateways withQueueTimeout(Duration limit) {
-    return limit.isZero() ? this : new Gateways(count, gateway -> open(gateway, limit));
+    return limit.isZero() ? this : new Gateways(count, gateway -> open(gateway, limit), failover);
   }
 
   private Connection open(int gateway, Duration queueTimeout) throws SQLException {

@@ -48,9 +48,28 @@ public record PeakTraffic(
 
   /** For analysts who wait for as long as it takes. */
   public PeakTraffic(
-      int analysts, double queryRate, int writers, double feedRate, double correctionRate,
-      Duration loadEvery, Duration length, Duration patience, long seed, int samples) {
-    this(analysts, queryRate, writers, feedRate, correctionRate, loadEvery, length, patience, seed, samples, Duration.ZERO);
+      int analysts,
+      double queryRate,
+      int writers,
+      double feedRate,
+      double correctionRate,
+      Duration loadEvery,
+      Duration length,
+      Duration patience,
+      long seed,
+      int samples) {
+    this(
+        analysts,
+        queryRate,
+        writers,
+        feedRate,
+        correctionRate,
+        loadEvery,
+        length,
+        patience,
+        seed,
+        samples,
+        Duration.ZERO);
   }
 
   private static void requireWithin(String option, double value, long least, long most) {

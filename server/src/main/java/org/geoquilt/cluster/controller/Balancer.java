@@ -42,6 +42,14 @@ final class Balancer {
   /** Of the rows of one worker. So few are not worth asking every worker for its weights. */
   private static final double NEGLIGIBLE = 0.001;
 
+  /**
+   * So few points cannot upset a region, but as many large shapes might. They are weighed after
+   * {@link #SLIGHT_PAUSE}, since each survey takes about a tenth of a second from every worker.
+   */
+  private static final double SLIGHT = 0.1;
+
+  private static final Duration SLIGHT_PAUSE = Duration.ofMinutes(1);
+
   /** The catalog's note that is 0 while an administrator forbids moves by measured work. */
   static final String FOLLOWS_WORK = "follow-work";
 
@@ -65,8 +73,8 @@ final class Balancer {
   /** All that the wanted layout depends on. */
   private record Inputs(
       Map<Long, Written> tables, EligibleWorkers eligible, boolean loading, int minTiles) {
-    /** Whether the rows that came or went would go unnoticed even if all lay on one worker. */
-    boolean differLittleFrom(Inputs earlier) {
+    /** Whether only rows came or went, and fewer than this part of one worker's. */
+    boolean differLittleFrom(Inputs earlier, double part) {
       if (earlier == null
           || !equals(new Inputs(tables, earlier.eligible, earlier.loading, earlier.minTiles))) {
         return false;
@@ -82,7 +90,7 @@ final class Balancer {
             (double) Math.max(Math.abs(now.rows - before.rows), now.everAdded - before.everAdded);
       }
       double rows = tables.values().stream().mapToDouble(Written::rows).sum();
-      return changed == 0 || changed * eligible.hosts().size() < NEGLIGIBLE * rows;
+      return changed == 0 || changed * eligible.hosts().size() < part * rows;
     }
   }
 
@@ -95,6 +103,7 @@ final class Balancer {
   private final LongSupplier nanos;
 
   private Inputs settled;
+  private long settledAt;
   private EligibleWorkers lastEligible;
   private long nextLookAt;
   private long nextUrgentRepairAt;
@@ -131,7 +140,8 @@ final class Balancer {
     Inputs inputs =
         new Inputs(
             Written.toTables(snapshot), eligible, weights.anyAnnounced(), minTiles.getAsInt());
-    if (inputs.differLittleFrom(settled)
+    double ignored = started - settledAt < SLIGHT_PAUSE.toNanos() ? SLIGHT : NEGLIGIBLE;
+    if (inputs.differLittleFrom(settled, ignored)
         || eligible.hosts().isEmpty()
         || started - nextLookAt < 0) {
       return;
@@ -142,6 +152,7 @@ final class Balancer {
     }
     settled = correct(snapshot, weigh(snapshot), inputs) ? inputs : null;
     long ended = nanos.getAsLong();
+    settledAt = ended;
     nextLookAt =
         ended + Math.clamp(REST_RATIO * (ended - started), PAUSE.toNanos(), LONGEST_REST.toNanos());
   }

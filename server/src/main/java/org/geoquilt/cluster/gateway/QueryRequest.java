@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.gateway;
 
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.operator.ExchangeLimits;

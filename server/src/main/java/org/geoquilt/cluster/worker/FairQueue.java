@@ -391,11 +391,8 @@ final class FairQueue<T> {
 
   /** The lowest runs first. Passing is only a head start, so nothing starves. */
   private long rank(Entry<T> entry, long since, long now) {
-    boolean small =
-        entry.claim.narrow()
-            || entry.cpuNanos < Math.max(LEAST_SMALL, longAfter() / SMALL_PER_LONG);
     long setback = SETBACK_PER_CPU * Math.max(0, entry.query.cpuNanos - LEAST_LONG);
-    return small && now - since >= NOTICEABLE_WAIT ? since - HEAD_START : since + setback;
+    return isSmall(entry) && now - since >= NOTICEABLE_WAIT ? since - HEAD_START : since + setback;
   }
 
   /** Half-done tasks hold threads and memory, so when those run short they are finished first. */
@@ -419,7 +416,22 @@ final class FairQueue<T> {
   }
 
   private Entry<T> earlier(Entry<T> one, Entry<T> other, long now) {
-    return one != null && rank(one, one.since, now) <= rank(other, other.since, now) ? one : other;
+    return one != null && ownRank(one, now) <= ownRank(other, now) ? one : other;
+  }
+
+  /**
+   * Ranks a task among its user's. A small question goes first, since its asker is half done on
+   * another worker, holds a thread there, and keeps asking this one for signs of life.
+   */
+  private long ownRank(Entry<T> entry, long now) {
+    return entry.claim.delegated() && isSmall(entry)
+        ? entry.since - 2 * HEAD_START
+        : rank(entry, entry.since, now);
+  }
+
+  private boolean isSmall(Entry<T> entry) {
+    return entry.claim.narrow()
+        || entry.cpuNanos < Math.max(LEAST_SMALL, longAfter() / SMALL_PER_LONG);
   }
 
   /**

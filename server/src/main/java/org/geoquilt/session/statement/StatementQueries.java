@@ -1,7 +1,6 @@
 package org.geoquilt.session.statement;
 
 import java.time.Duration;
-import org.geoquilt.cluster.gateway.TimeLimits;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.gateway.TimeLimits;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;

@@ -48,6 +48,12 @@ class FairQueueTest {
     return submit(user, millis, false, 0);
   }
 
+  private Job ask(String user, int millis) {
+    Job job = new Job(millis);
+    var _ = queue.enter(job, new TaskClaim(user, ++queries, 0, 0, false, 1, () -> 0), now++);
+    return job;
+  }
+
   private void run(int millis) {
     for (int step = 0; step < millis; step++) {
       running = running == null ? queue.poll(now) : running;
@@ -147,6 +153,19 @@ class FairQueueTest {
     queue.enter(question, new TaskClaim("a", 0, now, 0, false, 1, () -> 0), now);
     run(2);
     assertThat(question.had).isOne();
+  }
+
+  /** The asker's worker is not behind, so it asks for a younger query than any that waits here. */
+  @Test
+  void testSmallQuestionPassesItsUsersBacklogButNoOtherUser() {
+    IntStream.range(0, 200).forEach(_ -> submit("a", 5));
+    now += 10 * NOTICEABLE_WAIT;
+    run(20);
+    Job question = ask("a", 1);
+    assertThat(millisUntilDone(question)).isOne();
+
+    IntStream.range(0, 2000).forEach(_ -> ask("a", 1));
+    assertThat(millisUntilDone(submit("b", 1))).isLessThan(300);
   }
 
   @Test
