@@ -66,8 +66,15 @@ public final class DressRehearsal {
    *
    * @param work the processor time that their queries have taken so far
    * @param hasLargeTables whether there are so many rows that cold code would be felt
+   * @param isAwaited whether queries will come as soon as it is quick enough. A rehearsal would
+   *     make it look slow, and so keep them away
    */
-  public record Demand(Supplier<Duration> work, BooleanSupplier hasLargeTables) {}
+  public record Demand(
+      Supplier<Duration> work, BooleanSupplier hasLargeTables, BooleanSupplier isAwaited) {
+    public Demand(Supplier<Duration> work, BooleanSupplier hasLargeTables) {
+      this(work, hasLargeTables, () -> false);
+    }
+  }
 
   private final Node node;
   private final Demand demand;
@@ -155,6 +162,7 @@ public final class DressRehearsal {
 
   private void giveWayToUsers() {
     pause(Duration.ZERO);
+    require(!demand.isAwaited.getAsBoolean(), "its mirrors' tasks do that better");
     for (Duration work = demand.work.get();
         work.minus(seenWork).compareTo(NOTABLE_WORK) > 0;
         work = demand.work.get()) {

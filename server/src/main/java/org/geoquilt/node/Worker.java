@@ -111,7 +111,7 @@ public final class Worker {
     warmUp.start(node.server(), () -> membership.join(Member.Role.WORKER, store.incarnation()));
     fence.noteMembers();
     return new DressRehearsal.Demand(
-        tasks::cpu, () -> store.bytes() >= SlowStart.LEAST_STORED_BYTES);
+        tasks::cpu, () -> store.bytes() >= SlowStart.LEAST_STORED_BYTES, warmUp::joinsTraffic);
   }
 
   private static void checkDisk(Node node, TaskService tasks) {

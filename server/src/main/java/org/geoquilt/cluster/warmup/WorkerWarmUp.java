@@ -19,6 +19,7 @@ import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.WarmUpListener;
 import org.geoquilt.cluster.worker.TaskService;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.StoredIndexes;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -31,6 +32,7 @@ import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.tiling.Tile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,12 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   /** No warm-up holds back a start, a load or a move for longer. */
   private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  /** A worker that lacks rows can answer no query, so this time is not counted in the limit. */
+  private static final Duration REPAIR_LIMIT = Duration.ofMinutes(10);
+
+  /** So many points take about {@link SlowStart#LEAST_STORED_BYTES}. */
+  private static final double LEAST_OWED_WEIGHT = 250_000;
 
   private static final Duration REPLAY_LIMIT = Duration.ofSeconds(20);
 
@@ -95,7 +103,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
   private final AtomicLong guessedBytes = new AtomicLong();
-  private volatile boolean hasReplayed;
+  private volatile boolean joinsTraffic;
   private volatile boolean closed;
   private Thread background;
 
@@ -120,21 +128,38 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   }
 
   /**
-   * Has the worker join the cluster, and returns. It takes writes from then on. If it has rows, it
-   * asks to be spared the queries until it has warmed up.
+   * Has the worker join the cluster, and returns. It takes writes from then on. If it has many
+   * rows, or has lost them, it asks to be spared the queries until it has them and has warmed up.
    */
   public void start(RpcServer server, Runnable join) {
     TaskReplay.serve(server, tasks);
-    if (store.bytes() >= SlowStart.LEAST_STORED_BYTES) {
+    boolean returns = store.bytes() >= SlowStart.LEAST_STORED_BYTES || isOwedManyRows();
+    if (returns) {
       tasks.slowStart().hold();
-      join.run();
-      inBackground(this::afterRestart);
-    } else {
-      join.run();
-      if (enabled) {
-        store.onceItHolds(SlowStart.LEAST_STORED_BYTES, () -> inBackground(() -> {}));
-      }
     }
+    join.run();
+    if (returns) {
+      inBackground(this::afterRestart);
+    } else if (enabled) {
+      store.onceItHolds(SlowStart.LEAST_STORED_BYTES, () -> inBackground(() -> {}));
+    }
+  }
+
+  private boolean isOwedManyRows() {
+    try {
+      Snapshot snapshot = latest.get();
+      return snapshot.layout().touching(ownKeys(snapshot)).stream()
+              .mapToDouble(Tile::rowWeight)
+              .sum()
+          >= LEAST_OWED_WEIGHT;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Whether it has found peers that answer queries, and whose tasks it replays to warm up. */
+  public boolean joinsTraffic() {
+    return joinsTraffic;
   }
 
   /** To be called now and then: writes the indexes that have grown, and deletes obsolete ones. */
@@ -163,22 +188,14 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   private void afterRestart() {
     long began = System.nanoTime();
-    Runnable inTime = until(LIMIT, () -> {});
-    Runnable unneeded =
-        () -> {
-          inTime.run();
-          require(tasks.cpu().compareTo(NOTABLE_WORK) < 0, "queries need the worker");
-        };
     try {
-      attempt("reading indexes", () -> loadIndexes(inTime));
-      if (enabled) {
-        attempt("rehearsing", () -> replayMirrors(unneeded));
-      }
+      attempt("reading indexes", () -> loadIndexes(until(LIMIT, () -> {})));
+      attempt("rehearsing", this::replayMirrors);
     } finally {
       tasks.slowStart().release(System.nanoTime());
     }
     LOG.info("ready for queries after {} ms", millisSince(began));
-    if (enabled && !hasReplayed) {
+    if (enabled && !joinsTraffic) {
       LockSupport.parkNanos(closed ? 0 : START_OF_TRAFFIC.toNanos());
       attempt(
           "rehearsing",
@@ -200,17 +217,24 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   }
 
   /** If no mirror is warm and has had queries, staying away from them would help nobody. */
-  private void replayMirrors(Runnable checkpoint) {
+  private void replayMirrors() {
     Snapshot snapshot = latest.get();
-    List<Plan> plans = TaskReplay.fetch(rpc, snapshot.layout().mirrorsOf(worker), snapshot);
-    if (!plans.isEmpty()) {
-      while (!store.held(latest.get().logs()).contains(ownKeys(latest.get()))) {
-        checkpoint.run();
-        LockSupport.parkNanos(REPAIR_POLL.toNanos());
-      }
-      prebuilder.buildAll(latest.get(), checkpoint);
-      replay(plans, latest, ownKeys(latest.get()), checkpoint);
+    List<Plan> plans =
+        enabled ? TaskReplay.fetch(rpc, snapshot.layout().mirrorsOf(worker), snapshot) : List.of();
+    if (plans.isEmpty()) {
+      return;
     }
+    joinsTraffic = true;
+    Runnable unneeded =
+        () -> require(tasks.cpu().compareTo(NOTABLE_WORK) < 0, "queries need the worker");
+    Runnable repairing = until(REPAIR_LIMIT, unneeded);
+    while (!store.held(latest.get().logs()).contains(ownKeys(latest.get()))) {
+      repairing.run();
+      LockSupport.parkNanos(REPAIR_POLL.toNanos());
+    }
+    Runnable checkpoint = until(LIMIT, unneeded);
+    prebuilder.buildAll(latest.get(), checkpoint);
+    replay(plans, latest, ownKeys(latest.get()), checkpoint);
   }
 
   @Override
@@ -294,7 +318,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   private void replay(
       List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
-    hasReplayed = true;
+    joinsTraffic = true;
     new Rehearsal(tasks, store, snapshot, keys)
         .run(
             () -> plans,
