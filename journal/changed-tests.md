@@ -578,3 +578,11 @@ Nobody else has judged these yet.
 
 - `faults/cases/try-statements` expected 0A000 for a parameter with `DEFAULT 1`, which now works. It expects the same for `DEFAULT random()`.
 - `KnownDifferences`: stricter. It no longer excuses a refused line of one point.
+## The scaling law without chance
+
+The section on two questions of the scaling law is outdated by [scaling-law.md](scaling-law.md). The test has the same questions, sizes and bound. No limit rose, and nearly all fell; that of `far_from_any_burn` is 1.5.
+
+- All questions are asked without rims, where two were asked first and twice. So every counter is that of a first run, in both clusters.
+- The tiles are placed once from a sample, and do not move. The limits also hold on four other layouts.
+- A question for which a task was sent again is asked again, up to three times, whatever its counters were. The last run counts. That happened once in six runs, at a load of 250.
+- `random_23` need no longer break the law, since it is mended.

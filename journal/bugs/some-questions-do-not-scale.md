@@ -10,7 +10,7 @@
 
 **Test.** `ScalingLawTest` now runs with the slow tests, as the expected failure `some-questions-do-not-scale`. A question that gets an error fails it.
 Marking only the breakers was tried, and would fail by chance: on a busy machine one question was at 0.23 of its bound in the first run and at 6.3 times it in the second, and another went from 1.95 to 0.49.
-Each question now has its own expectation, from six runs. Those that stayed under two thirds of the bound must obey the law. The others may need about twice their greatest measured share, and those that were always at twice the bound must still break it.
-Each question is asked once, with [even shares](../routing-by-milliseconds.md#why-scalinglawtest-failed-now-and-then), since the chance came from routing.
+Each question now has its own expectation. Those that stayed under 0.7 of the bound on five layouts must obey the law. The others may need about 1.4 times their greatest share, and two must still break it.
+The counters no longer [depend on chance](../scaling-law.md).
 
 **Cost.** The test took 8 and 10 minutes on that machine.

@@ -124,7 +124,7 @@ public final class JoinContext {
   }
 
   @SuppressWarnings("ReferenceEquality") // A table that is joined to itself has two equal scans.
-  private List<SegmentScan> segmentScans(Scan scan, StoredTable table) {
+  List<SegmentScan> segmentScans(Scan scan, StoredTable table) {
     if (wider == null) {
       return SegmentScan.all(scan, table, context);
     }

@@ -32,6 +32,7 @@ import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Values;
 import org.geoquilt.scan.SegmentScan;
+import org.geoquilt.scan.StoredTable;
 
 /**
  * Opens the searched side of a join edge for one task. An indexed side may have edges of its own, a
@@ -43,12 +44,14 @@ public final class LookupSourceFactory {
 
   private final JoinEdge edge;
   private final JoinContext task;
+  private final boolean readsRims;
   private final List<SideIndex> indexes = new ArrayList<>();
   private final List<SpatialJoinOperator> subjoin = new ArrayList<>();
   private final MemoryReservation memory;
   private SidePages pages = SidePages.NONE;
 
-  private LookupSourceFactory(JoinEdge edge, JoinContext task) {
+  private LookupSourceFactory(JoinEdge edge, JoinContext task, boolean readsRims) {
+    this.readsRims = readsRims;
     this.edge = edge;
     this.task = task;
     memory = reserve();
@@ -56,7 +59,15 @@ public final class LookupSourceFactory {
 
   /** The caller closes it. */
   public static LookupSource open(JoinEdge edge, JoinContext task) {
-    LookupSourceFactory factory = new LookupSourceFactory(edge, task);
+    return open(new LookupSourceFactory(edge, task, edge.readsRims()));
+  }
+
+  /** The same, with the worker's rim of the side's table, whatever the edge says. */
+  static LookupSource openWithRims(JoinEdge edge, JoinContext task) {
+    return open(new LookupSourceFactory(edge, task, true));
+  }
+
+  private static LookupSource open(LookupSourceFactory factory) {
     try {
       return factory.open();
     } catch (RuntimeException failure) {
@@ -70,8 +81,10 @@ public final class LookupSourceFactory {
     return switch (edge.side()) {
       case JoinSide.BroadcastSide computed -> open(computed, reach);
       case JoinSide.IndexedSide indexed -> {
-        open(indexed, reach);
-        KeyRanges held = task.tableOf(edge).view.held();
+        long id = indexed.scan().table();
+        StoredTable table = readsRims ? task.tableWithRims(id) : task.table(id);
+        open(indexed, table, reach);
+        KeyRanges held = table.view.held();
         GeometrySummary rows = indexed.geometry();
         KeyRanges atPoints =
             rows.points() == 0 ? held : held.minus(rows.pointKeys().minus(held).inAllSlices());
@@ -121,11 +134,11 @@ public final class LookupSourceFactory {
     return Batch.concat(plan.types(), batches);
   }
 
-  private void open(JoinSide.IndexedSide indexed, Reach reach) {
+  private void open(JoinSide.IndexedSide indexed, StoredTable table, Reach reach) {
     indexed.edges().forEach(nested -> subjoin.add(new SpatialJoinOperator(nested, task)));
     Projection outputs = new Projection(indexed.outputs());
     MaterializedSubjoinIndex materialized = new MaterializedSubjoinIndex(indexed.materialized());
-    for (SegmentScan scan : task.segmentScans(edge)) {
+    for (SegmentScan scan : task.segmentScans(indexed.scan(), table)) {
       FilteredSegmentIndex geometries = new FilteredSegmentIndex(scan, reach);
       indexes.add(
           subjoin.isEmpty()

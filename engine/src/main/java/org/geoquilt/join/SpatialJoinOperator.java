@@ -62,7 +62,7 @@ public final class SpatialJoinOperator implements AutoCloseable {
     TaskContext context = task.context;
     meter = new JoinMeter(() -> JoinMeter.nameOf(plan), context);
     joinIndexes = new JoinIndexes(context);
-    remoteTasks = new RemoteTasks(context);
+    remoteTasks = new RemoteTasks(context, task::table);
     dispatcher =
         new ProbeDispatcher(plan, this::side, this::halo, joinIndexes, remoteTasks, meter, task);
     joinOutput =
@@ -90,12 +90,16 @@ public final class SpatialJoinOperator implements AutoCloseable {
 
   /** Of an indexed side that {@link Neighbourhood#suits} the metric. */
   public Neighbourhood neighbourhood(Metric metric) {
-    StoredTable table = task.table(((JoinSide.IndexedSide) plan.side()).scan().table());
+    StoredTable table = task.tableWithRims(((JoinSide.IndexedSide) plan.side()).scan().table());
     return neighbourhoods.computeIfAbsent(
         metric,
         _ ->
             new Neighbourhood(
-                plan, metric, edge -> LookupSourceFactory.open(edge, task), table, task.context));
+                plan,
+                metric,
+                edge -> LookupSourceFactory.openWithRims(edge, task),
+                table,
+                task.context));
   }
 
   /** The keys of the task at which a point may touch a point of the side that is held elsewhere. */

@@ -11,10 +11,12 @@ import org.geoquilt.data.type.Type;
  * task may give the same shape.
  *
  * @param withGeometry whether points come as geometries too, and not only as coordinates
+ * @param boxesSuffice whether an ordinary shape with many vertices may come as its box
  * @param bulge NaN, or else the rows are those at home with an edge that strays more degrees than
  *     this from its arc, and a giant comes as those edges
  */
-public record HaloScan(JoinEdge edge, boolean withGeometry, double bulge) implements Plan {
+public record HaloScan(JoinEdge edge, boolean withGeometry, boolean boxesSuffice, double bulge)
+    implements Plan {
   public static final int ROW_ID = 0;
   public static final int HOME = 1;
 
@@ -30,14 +32,24 @@ public record HaloScan(JoinEdge edge, boolean withGeometry, double bulge) implem
   /** In place of a giant's geometry, what the task has of it. */
   public static final int GIANT = 6;
 
-  public static final int SIDE_COLUMNS = 7;
+  /** In place of an ordinary shape's geometry, its encoded box. */
+  public static final int BOX = 7;
+
+  public static final int SIDE_COLUMNS = 8;
 
   @Override
   public List<Type> types() {
     Type shape = ((JoinSide.IndexedSide) edge.side()).scan().types().getFirst();
     return Stream.concat(
             Stream.of(
-                Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.DOUBLE, Type.DOUBLE, shape, Type.BYTEA),
+                Type.BIGINT,
+                Type.BIGINT,
+                Type.BIGINT,
+                Type.DOUBLE,
+                Type.DOUBLE,
+                shape,
+                Type.BYTEA,
+                Type.BYTEA),
             edge.side().types().stream())
         .toList();
   }
@@ -46,7 +58,11 @@ public record HaloScan(JoinEdge edge, boolean withGeometry, double bulge) implem
   public static HaloScan of(JoinEdge edge, double bulge) {
     JoinSide.IndexedSide side = (JoinSide.IndexedSide) edge.side();
     JoinSide bare = side.withoutGeometry().withLongEdged(JoinSide.LongEdgedRows.UNKNOWN);
-    return new HaloScan(edge.withSide(bare), side.outputsGeometry(), bulge);
+    return new HaloScan(edge.withSide(bare), side.outputsGeometry(), false, bulge);
+  }
+
+  public HaloScan withBoxes() {
+    return new HaloScan(edge, withGeometry, true, bulge);
   }
 
   @Override

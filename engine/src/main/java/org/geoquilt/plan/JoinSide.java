@@ -1,5 +1,6 @@
 package org.geoquilt.plan;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -65,7 +66,12 @@ public sealed interface JoinSide {
 
     /** Whether the tiled column is among the outputs, as it is. */
     public boolean outputsGeometry() {
-      return outputs.stream().anyMatch(IndexedSide::isGeometry);
+      return geometryOutput() >= 0;
+    }
+
+    /** Returns the position of the first such output, or -1. */
+    public int geometryOutput() {
+      return Iterables.indexOf(outputs, IndexedSide::isGeometry);
     }
 
     private static boolean isGeometry(Expr output) {

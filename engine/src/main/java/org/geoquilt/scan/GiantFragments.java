@@ -45,12 +45,22 @@ public final class GiantFragments {
   private int pulls;
   private int reach = 1;
 
-  GiantFragments(StoredTable table, Segment segment, int row, TaskContext context) {
+  /**
+   * Starts with the fragments that the worker holds.
+   *
+   * @param footprint at least the keys at which the giant is present
+   */
+  GiantFragments(
+      StoredTable table,
+      GiantName name,
+      KeyRanges footprint,
+      PreparedShape held,
+      TaskContext context) {
     this.context = context;
-    request = new FragmentScan(table.id, segment.homeKey(row), segment.rowId(row));
-    box = SegmentIndex.box(segment, row);
-    footprint = segment.footprint(row);
-    known = table.shape(segment, row, box);
+    request = new FragmentScan(table.id, name.home(), name.rowId());
+    box = name.box();
+    this.footprint = footprint;
+    known = held;
     covered = table.view.held();
   }
 

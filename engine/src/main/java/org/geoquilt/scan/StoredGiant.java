@@ -8,6 +8,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GiantShape;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Outline;
 import org.geoquilt.geometry.PreparedShape;
 import org.geoquilt.geometry.WindowClip;
@@ -26,29 +27,43 @@ final class StoredGiant implements GiantShape {
   record Header(boolean isArea, boolean isFlat, int srid) {}
 
   private final StoredTable table;
+  private final int column;
+  private final GiantName name;
+
+  /** Null if no segment here has the giant. */
   private final Segment segment;
+
   private final int row;
-  private final Box box;
   private final TaskContext context;
   private Header header;
   private GiantFragments fragments;
 
-  StoredGiant(StoredTable table, Segment segment, int row, TaskContext context) {
+  /** The column is the table's tiled one. */
+  StoredGiant(
+      StoredTable table,
+      int column,
+      GiantName name,
+      Segment segment,
+      int row,
+      TaskContext context) {
     this.context = context;
     this.table = table;
     this.segment = segment;
     this.row = row;
-    this.box = SegmentIndex.box(segment, row);
+    this.column = column;
+    this.name = name;
   }
 
   @Override
   public Box box() {
-    return box;
+    return name.box();
   }
 
   @Override
   public Geometry whole() {
-    return table.whole(segment, row);
+    return segment == null
+        ? table.whole(column, name.home(), name.rowId())
+        : table.whole(segment, row);
   }
 
   @Override
@@ -79,7 +94,10 @@ final class StoredGiant implements GiantShape {
 
   private Header header() {
     if (header == null) {
-      header = table.giant(segment, row, Header.class, this::readHeader, _ -> 32);
+      header =
+          segment == null
+              ? readHeader()
+              : table.giant(segment, row, Header.class, this::readHeader, _ -> 32);
     }
     return header;
   }
@@ -87,9 +105,19 @@ final class StoredGiant implements GiantShape {
   /** Returns at least the fragments that meet the window. */
   private PreparedShape around(Box window) {
     if (fragments == null) {
-      fragments = new GiantFragments(table, segment, row, context);
+      fragments =
+          segment == null
+              ? new GiantFragments(
+                  table, name, KeyRanges.ALL, new PreparedShape(List.of()), context)
+              : new GiantFragments(
+                  table, name, segment.footprint(row), table.shape(segment, row, box()), context);
     }
-    return cover(window) ? fragments.known() : table.wholeShape(segment, row);
+    if (cover(window)) {
+      return fragments.known();
+    }
+    return segment == null
+        ? table.whileUsed(name.rowId(), PreparedShape.class, () -> PreparedShape.ofStored(whole()))
+        : table.wholeShape(segment, row);
   }
 
   /** Gets the fragments in the window, or returns false if the whole giant is the better source. */
@@ -98,7 +126,7 @@ final class StoredGiant implements GiantShape {
   }
 
   private boolean isAtHome() {
-    return segment.coverage().contains(segment.homeKey(row));
+    return segment != null && segment.coverage().contains(name.home());
   }
 
   private Header readHeader() {
@@ -106,7 +134,7 @@ final class StoredGiant implements GiantShape {
         List.of("st_dimension", "st_ndims", "st_srid").stream()
             .map(function -> Expressions.call(function, SHAPE))
             .toList();
-    List<Object> facts = table.atHome(segment, row, questions);
+    List<Object> facts = table.atHome(column, name.home(), name.rowId(), questions);
     return new Header(
         facts.get(0).equals(2L), facts.get(1).equals(2L), ((Long) facts.getLast()).intValue());
   }

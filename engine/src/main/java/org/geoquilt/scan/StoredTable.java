@@ -18,12 +18,10 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.GeodesicShape;
 import org.geoquilt.geometry.IndexedShape;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Metric;
 import org.geoquilt.geometry.PreparedFragment;
 import org.geoquilt.geometry.PreparedShape;
@@ -31,7 +29,6 @@ import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
@@ -226,7 +223,26 @@ public final class StoredTable {
 
   StoredGiant deferred(Segment segment, int row) {
     return deferred.computeIfAbsent(
-        segment.rowId(row), _ -> new StoredGiant(this, segment, row, context));
+        segment.rowId(row),
+        _ ->
+            new StoredGiant(
+                this, segment.tiledColumn(), GiantName.of(segment, row), segment, row, context));
+  }
+
+  /** The same for a giant that may be in no segment here. The column is the tiled one. */
+  StoredGiant deferred(int column, GiantName name) {
+    StoredGiant known = deferred.get(name.rowId());
+    if (known != null) {
+      return known;
+    }
+    for (Split split : view.rows()) {
+      int row = SegmentIndex.find(split.segment(), name.home(), name.rowId());
+      if (row >= 0) {
+        return deferred(split.segment(), row);
+      }
+    }
+    return deferred.computeIfAbsent(
+        name.rowId(), _ -> new StoredGiant(this, column, name, null, -1, context));
   }
 
   <V> V giant(Segment segment, int row, Class<V> form, Supplier<V> make, ToLongFunction<V> bytes) {
@@ -235,7 +251,7 @@ public final class StoredTable {
         key.rowId, form, () -> context.memory().cache().value(segment, key, make, bytes));
   }
 
-  private <V> V whileUsed(long rowId, Class<V> form, Supplier<V> make) {
+  <V> V whileUsed(long rowId, Class<V> form, Supplier<V> make) {
     WholeGiant key = new WholeGiant(rowId, form);
     SoftReference<?> used = wholeGiants.get(key);
     V value = used == null ? null : form.cast(used.get());
@@ -254,23 +270,19 @@ public final class StoredTable {
     return (Geometry)
         (segment.coverage().contains(segment.homeKey(row))
             ? segment.read(segment.tiledColumn(), new int[] {row}).get(0)
-            : atHome(segment, row, List.of(new Expr.Input(0, Type.GEOMETRY))).getFirst());
+            : atHome(
+                    segment.tiledColumn(),
+                    segment.homeKey(row),
+                    segment.rowId(row),
+                    List.of(new Expr.Input(0, Type.GEOMETRY)))
+                .getFirst());
   }
 
   /** Has a holder of a giant's home compute some values, of which the giant is the one input. */
-  List<Object> atHome(Segment segment, int row, List<Expr> values) {
-    long home = segment.homeKey(row);
-    return atHome(segment.tiledColumn(), home, segment.rowId(row), values);
-  }
-
-  private List<Object> atHome(int column, long home, long rowId, List<Expr> values) {
-    Expr isIt =
-        Expressions.call(
-            "=", new Expr.Input(1, Type.BIGINT), new Expr.Constant(rowId, Type.BIGINT));
-    List<Integer> columns = List.of(column, Scan.ROW_ID);
-    Scan scan = new Scan(id, "", columns, List.of(Type.GEOMETRY, Type.BIGINT), isIt);
-    Plan question = new Project(scan, values);
-    try (BatchSource rows = context.delegate(KeyRanges.of(home, home + 1), question)) {
+  List<Object> atHome(int column, long home, long rowId, List<Expr> values) {
+    RowsAtHome giant = new RowsAtHome(new long[] {home}, new long[] {rowId});
+    Plan question = new Project(giant.shapes(id, column), values);
+    try (BatchSource rows = context.delegate(giant.ranges(), question)) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         if (batch.size() > 0) {
           return batch.columns().stream().map(value -> value.get(0)).toList();

@@ -85,6 +85,14 @@ class GiantOverlaysTest {
       assertThat(analyst.run(query)).containsExactly("5625");
       assertThat(String.join("\n", analyst.run("EXPLAIN ANALYZE " + query)))
           .containsPattern(", tasks: \\d{1,2}\\b");
+
+      // The disc has 320 kB, and every remote probe that found it used to return all of that.
+      analyst.run("SET geoquilt.use_rims = off; SET application_name = 'cold'");
+      assertThat(analyst.run(query)).containsExactly("5625");
+      analyst.run("RESET application_name");
+      String bytes =
+          "SELECT max(exchanged_bytes) FROM system.queries WHERE application_name = 'cold'";
+      assertThat(Long.parseLong(analyst.run(bytes).getFirst())).isLessThan(320_000);
     }
   }
 

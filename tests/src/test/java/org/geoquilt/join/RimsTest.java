@@ -71,6 +71,11 @@ class RimsTest {
     assertThat(tasksBeyondOneEach(CHAIN)).isPositive();
     warmUp();
     assertThat(answers(analyst)).isEqualTo(expected());
+
+    analyst.run("SET geoquilt.use_rims = off");
+    assertThat(tasksBeyondOneEach(CHAIN)).isPositive();
+    assertThat(tasksBeyondOneEach(NEAR)).isPositive();
+    assertThat(answers(analyst)).isEqualTo(expected());
   }
 
   @Test

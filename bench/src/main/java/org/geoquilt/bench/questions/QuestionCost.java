@@ -19,11 +19,12 @@ public record QuestionCost(
     double gatewayCpuMillis,
     long busiestNodeBytes,
     long peakMemoryBytes,
-    long spilledBytes) {
+    long spilledBytes,
+    long retries) {
   private static final String REPORT =
       """
       SELECT sum(cpu_ms + gateway_cpu_ms), sum(busiest_worker_cpu_ms), sum(gateway_cpu_ms),
-        sum(busiest_node_bytes), max(peak_memory_bytes), sum(spilled_bytes)
+        sum(busiest_node_bytes), max(peak_memory_bytes), sum(spilled_bytes), sum(retries)
       FROM system.queries WHERE application_name = '%s'""";
 
   /** Asks it once. */
@@ -43,6 +44,7 @@ public record QuestionCost(
         Double.parseDouble(row.get(2)),
         Long.parseLong(row.get(3)),
         Long.parseLong(row.get(4)),
-        Long.parseLong(row.get(5)));
+        Long.parseLong(row.get(5)),
+        Long.parseLong(row.get(6)));
   }
 }

@@ -122,7 +122,10 @@ public final class Placement {
   public static Layout plan(
       Layout current, Sample stored, Sample incoming, Map<String, String> hosts, int minTiles) {
     Sample all = Sample.merge(List.of(stored, incoming));
-    MirrorGroups groups = new MirrorGroups(current, new FailureDomains(hosts));
+    // The first rows need not keep the groups in which the workers happened to join.
+    boolean areFirst = current.weight() == 0 && stored.weight() == 0 && incoming.weight() > 0;
+    MirrorGroups groups =
+        new MirrorGroups(areFirst ? Layout.UNPLACED : current, new FailureDomains(hosts));
     Sample pairs = groups.size() < DenseAreas.LEAST_REGIONS ? Sample.NONE : Overlaps.of(all);
     boolean mostlyNew = stored.weight() <= incoming.weight();
     Layout tiles = TileSplitter.cut(TileCosts.forCopying(current), all, hosts.size(), minTiles);

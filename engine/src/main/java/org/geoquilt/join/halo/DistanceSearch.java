@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.vector.Batch;
@@ -53,11 +55,20 @@ final class DistanceSearch {
     places = probes.places;
   }
 
+  /** Returns the pairs with all rows but the absent shapes. */
   Iterator<CandidatePairs> pairs() {
-    Iterator<Iterator<CandidatePairs>> all =
+    return sifted(
         Iterators.concat(
-            Iterators.transform(join.side.shapes().iterator(), this::withShapes),
-            Iterators.transform(join.side.points(probes::mayReach), this::withPoints));
+            withShapes(join.side.shapes(), shape -> !shape.isAbsent()),
+            Iterators.transform(join.side.points(probes::mayReach), this::withPoints)));
+  }
+
+  /** Returns the pairs with some shapes that have been loaded since. */
+  Iterator<CandidatePairs> pairsWith(Set<Neighbour> loaded) {
+    return sifted(withShapes(join.side.pulledShapes(), loaded::contains));
+  }
+
+  private Iterator<CandidatePairs> sifted(Iterator<Iterator<CandidatePairs>> all) {
     return Iterators.filter(
         Iterators.transform(Iterators.concat(all), residual::sift), pairs -> pairs.size() > 0);
   }
@@ -82,7 +93,12 @@ final class DistanceSearch {
         });
   }
 
-  private Iterator<CandidatePairs> withShapes(Neighbours source) {
+  private Iterator<Iterator<CandidatePairs>> withShapes(
+      List<Neighbours> sources, Predicate<Neighbour> counts) {
+    return Iterators.transform(sources.iterator(), source -> withShapes(source, counts));
+  }
+
+  private Iterator<CandidatePairs> withShapes(Neighbours source, Predicate<Neighbour> counts) {
     int[] rows = source.near(probes::mayReach);
     Neighbour[] shapes = new Neighbour[rows.length];
     return collect(
@@ -90,7 +106,9 @@ final class DistanceSearch {
         at -> {
           Neighbour shape = source.get(rows[at]);
           int before = pending();
-          addPairsWith(shape, at);
+          if (counts.test(shape)) {
+            addPairsWith(shape, at);
+          }
           shapes[at] = pending() > before ? shape : null;
         },
         () -> {

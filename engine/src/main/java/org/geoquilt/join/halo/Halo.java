@@ -41,12 +41,23 @@ final class Halo {
   /** Of those that came with the plan, and count here even if they are held. */
   final LongSet longEdged = new LongOpenHashSet();
 
+  final AbsentShapes absent;
+
   private final JoinSide.IndexedSide side;
   private final List<SideIndex> held;
   private final PartialGiants giants;
   private final Metric metric;
+  private final double bulge;
 
-  Halo(JoinSide.IndexedSide side, List<SideIndex> held, PartialGiants giants, Metric metric) {
+  /** The bulge is that of any shape that has no long edges. */
+  Halo(
+      JoinSide.IndexedSide side,
+      List<SideIndex> held,
+      PartialGiants giants,
+      Metric metric,
+      double bulge) {
+    this.bulge = bulge;
+    absent = new AbsentShapes(metric);
     this.side = side;
     this.held = held;
     this.giants = giants;
@@ -102,7 +113,12 @@ final class Halo {
         firstRows.put(ids[row], row);
         shapeOfOutput[row] = added.size();
         Geometry shape = (Geometry) rows.column(HaloScan.GEOMETRY).get(row);
-        added.add(shape == null ? giant : ordinary(shape));
+        if (rows.column(HaloScan.BOX).get(row) instanceof byte[] encoded) {
+          Box box = HaloScanOperator.BOXES.decode(encoded);
+          added.add(absent.add(ids[row], homes[row], box.widen(bulge, bulge)));
+        } else {
+          added.add(shape == null ? giant : ordinary(shape));
+        }
       } else if (firstRows.containsKey(ids[row])) {
         int first = firstRows.get(ids[row]);
         shapeOfOutput[row] = witnesses[first] == witnesses[row] ? shapeOfOutput[first] : -1;

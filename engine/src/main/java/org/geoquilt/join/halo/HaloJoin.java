@@ -1,12 +1,17 @@
 package org.geoquilt.join.halo;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -42,6 +47,7 @@ public final class HaloJoin {
   final Refinement refinement;
   final Runnable checkpoint;
   private final KeyRanges ranges;
+  private final boolean wantsOneMatch;
   private Residual residual;
   private int pulls;
   private boolean hasRim;
@@ -53,6 +59,7 @@ public final class HaloJoin {
     ranges = context.ranges();
     test = DistanceTest.of(edge.predicate());
     this.side = side;
+    wantsOneMatch = Residual.wantsOneMatch(edge);
     refinement = new Refinement(edge.predicate());
   }
 
@@ -67,13 +74,28 @@ public final class HaloJoin {
   /** The distances may be null, for none. */
   public Found search(Batch batch, Vector geometry, Vector distances) {
     Probes probes = new Probes(geometry, distances, side, test, edge.kind());
-    if (!cover(probes)) {
+    if (!cover(probes) || !(wantsOneMatch || side.load(side.absentNear(probes::mayReach)))) {
       return new Found(Collections.emptyIterator(), RowNumbers.range(0, batch.size()));
     }
     residual = residual == null ? new Residual(edge, batch.columns().size()) : residual;
-    return new Found(
-        new DistanceSearch(this, probes, residual.forBatch(batch)).pairs(),
-        probes.unsuited.toIntArray());
+    Residual.OfBatch matches = residual.forBatch(batch);
+    DistanceSearch search = new DistanceSearch(this, probes, matches);
+    List<Neighbour> absent = side.absentNear(probes::mayReach);
+    if (absent.isEmpty()) {
+      return new Found(search.pairs(), probes.unsuited.toIntArray());
+    }
+    // Where shapes are many, most probes have their one match among those that are at hand.
+    List<CandidatePairs> first = Lists.newArrayList(search.pairs());
+    IntPredicate isOpen = probe -> !matches.isSettled(probe);
+    List<Neighbour> needed =
+        absent.stream()
+            .filter(shape -> IntStream.of(probes.near(shape.box)).anyMatch(isOpen))
+            .toList();
+    return side.load(needed)
+        ? new Found(
+            Iterators.concat(first.iterator(), search.pairsWith(Set.copyOf(needed))),
+            probes.unsuited.toIntArray())
+        : new Found(first.iterator(), IntStream.range(0, batch.size()).filter(isOpen).toArray());
   }
 
   /** One pull for the whole task, if it has many probes, saves a wait for each batch on its rim. */
@@ -87,7 +109,7 @@ public final class HaloJoin {
               .toArray();
       open = coverRim(sizes[sizes.length / 2]) ? probes.uncovered() : open;
     }
-    return open.length == 0 || side.cover(probes.reachOf(open));
+    return open.length == 0 || side.cover(probes.reachOf(open), wantsOneMatch);
   }
 
   /** Tries once, and only if all probes have the same distance. */
@@ -95,7 +117,9 @@ public final class HaloJoin {
     double distance = constantDistance();
     boolean isFirst = !hasRim;
     hasRim = true;
-    return isFirst && DistanceTest.suits(distance) && side.coverRim(margin, distance);
+    return isFirst
+        && DistanceTest.suits(distance)
+        && side.coverRim(margin, distance, wantsOneMatch);
   }
 
   /** NaN if it is none. */

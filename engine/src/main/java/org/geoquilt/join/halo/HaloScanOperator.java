@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
@@ -39,10 +40,19 @@ public final class HaloScanOperator implements BatchSource {
   /** An ordinary shape has up to 16 KiB of coordinates. */
   private static final int SHAPES_A_BATCH = 512;
 
+  /** A smaller shape takes little more than its box and its name. */
+  private static final long LEAST_BOXED_BYTES = 256;
+
+  /** So many bytes of larger shapes cost less than the call that would fetch some of them. */
+  private static final long FEW_BYTES = 16 << 10;
+
+  static final RecordCodec<Box> BOXES = RecordCodec.of(Box.class);
+
   private final HaloScan plan;
   private final Supplier<LookupSource> opener;
   private final TaskContext context;
   private final LongSet sent = new LongOpenHashSet();
+  private long bytesOfLargeShapes;
   private LookupSource source;
   private Iterator<Batch> batches;
 
@@ -147,6 +157,7 @@ public final class HaloScanOperator implements BatchSource {
     boolean[] isShape = new boolean[rows.length];
     int[] decoded = new int[rows.length];
     Object[] giants = new Object[rows.length];
+    Object[] boxes = new Object[rows.length];
     if (segment.onlyPoints()) {
       segment.readPoints(rows, x, y);
     }
@@ -159,6 +170,10 @@ public final class HaloScanOperator implements BatchSource {
         homes[i] = segment.homeKey(rows[i]);
         giants[i] = form == SpatialForm.GIANT ? GiantPart.CODEC.encode(part(side, rows[i])) : null;
       }
+      if (form == SpatialForm.ORDINARY && goesAsBox(segment.shapeBytes(rows[i]))) {
+        boxes[i] = BOXES.encode(side.geometries().reach(rows[i]));
+        decoded[i] = -1;
+      }
     }
     return new Batch(
         rows.length,
@@ -169,7 +184,14 @@ public final class HaloScanOperator implements BatchSource {
             new DoubleVector(x, isShape),
             new DoubleVector(y, isShape),
             segment.read(segment.tiledColumn(), decoded).flat(),
-            new ObjectVector(giants)));
+            new ObjectVector(giants),
+            new ObjectVector(boxes)));
+  }
+
+  private boolean goesAsBox(long bytes) {
+    boolean isLarge = bytes >= LEAST_BOXED_BYTES;
+    bytesOfLargeShapes += isLarge ? bytes : 0;
+    return plan.boxesSuffice() && context.takesFastPath(isLarge && bytesOfLargeShapes > FEW_BYTES);
   }
 
   private GiantPart part(SideIndex side, int row) {

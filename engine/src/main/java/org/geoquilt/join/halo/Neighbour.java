@@ -15,6 +15,9 @@ public final class Neighbour {
   /** Whether {@link #shape} is only as much of a giant as lies in the neighbourhood. */
   final boolean isPartial;
 
+  /** Whether only its box is known, until {@link Surroundings#load} has been called. */
+  boolean isAbsent;
+
   private final Supplier<Geometry> whole;
   private final Supplier<IndexedShape> index;
   private IndexedShape shape;
@@ -40,6 +43,10 @@ public final class Neighbour {
     this.whole = whole;
     this.index = index;
     this.wholeIndex = wholeIndex;
+  }
+
+  public boolean isAbsent() {
+    return isAbsent;
   }
 
   /** Whether its box says all about where it lies. */

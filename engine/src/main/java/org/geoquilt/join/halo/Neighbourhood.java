@@ -2,6 +2,7 @@ package org.geoquilt.join.halo;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -26,13 +27,15 @@ import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.HaloScan;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.scan.RowsAtHome;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.scan.StoredTable;
 
 /**
- * An indexed side as far as one task's probes reach: what its worker holds, and a {@link Halo} that
- * grows on demand until the task has no more memory for it. For one thread.
+ * An indexed side as far as one task's probes reach: what its worker holds or has in its rim, and a
+ * {@link Halo} that grows on demand until the task has no more memory for it. For one thread.
  *
  * <p>Law: every row that is present at a covered key is given exactly once, and so is every row
  * that strays from where it is present by more than {@link #bulge}.
@@ -61,6 +64,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
   final JoinSide.IndexedSide side;
   final PartialGiants giants;
   private final HaloScan request;
+  private final long tableId;
   private final LookupSource held;
   private final TaskContext context;
   private final MemoryReservation memory;
@@ -70,7 +74,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
   private KeyRanges covered;
   private boolean isFull;
 
-  /** The opener opens an edge's side, which this closes. */
+  /** The opener opens an edge's side in the given table. This closes it. */
   public Neighbourhood(
       JoinEdge edge,
       Metric metric,
@@ -83,6 +87,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
     bulge = metric.isGeodesic() ? Math.min(side.geometry().bulge(), side.longEdged().bulge()) : 0;
     extent = side.geometry().extent();
     request = HaloScan.of(edge, Double.NaN);
+    tableId = table.id;
     held = opener.apply(request.edge());
     covered = held.held();
     memory = context.memory().reserve("the halo of a distance join");
@@ -90,7 +95,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
         new PartialGiants(table, side.scan().columns().getFirst(), metric, bulge, this::covers);
     List<SideIndex> ofShapes =
         held.indexes().stream().filter(index -> !index.scan().segment.onlyPoints()).toList();
-    halo = new Halo(side, ofShapes, giants, metric);
+    halo = new Halo(side, ofShapes, giants, metric, bulge);
     for (SideIndex index : held.indexes()) {
       if (index.scan().segment.onlyPoints()) {
         storedPoints.add(new StoredNeighbours(index, List.of(), halo.longEdged, giants, metric, 0));
@@ -130,23 +135,28 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
 
   @Override
   public boolean cover(List<Box> boxes) {
-    return cover(boxes, DETAIL);
+    return cover(boxes, true);
   }
 
-  private boolean cover(List<Box> boxes, int detail) {
+  /** The same, where shapes stay absent only if boxes suffice. */
+  boolean cover(List<Box> boxes, boolean boxesSuffice) {
+    return cover(boxes, DETAIL, boxesSuffice);
+  }
+
+  private boolean cover(List<Box> boxes, int detail, boolean boxesSuffice) {
     List<Cell> cells = new ArrayList<>();
     for (Box box : boxes) {
       Box wanted = box.intersection(extent);
       Cell.covering(wanted, 0).forEach(cell -> addMissing(cell, wanted, detail, cells));
     }
     KeyRanges missing = KeyRanges.of(cells).coarsen(MOST_RANGES).minus(covered);
-    return missing.isEmpty() || (!isFull && pull(missing));
+    return missing.isEmpty() || pull(missing, boxesSuffice);
   }
 
   /**
    * The same for all within a distance of the task's ranges, once those are widened by a margin.
    */
-  public boolean coverRim(double margin, double distance) {
+  boolean coverRim(double margin, double distance, boolean boxesSuffice) {
     List<Box> boxes = new ArrayList<>();
     List<Box> near = reach(extent, 0, distance);
     for (Cell cell : context.ranges().cells()) {
@@ -155,7 +165,7 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
         boxes.addAll(reach(own, 0, distance));
       }
     }
-    return cover(boxes, RIM_DETAIL);
+    return cover(boxes, RIM_DETAIL, boxesSuffice);
   }
 
   private void addMissing(Cell cell, Box box, int detail, List<Cell> cells) {
@@ -169,23 +179,59 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
     }
   }
 
-  private boolean pull(KeyRanges missing) {
+  private boolean pull(KeyRanges missing, boolean boxesSuffice) {
+    context.wantInRim(tableId, () -> missing);
+    Batch rows = fetch(missing, boxesSuffice ? request.withBoxes() : request);
+    if (rows != null) {
+      halo.add(rows);
+      covered = covered.union(missing);
+    }
+    return rows != null;
+  }
+
+  @Override
+  public boolean load(List<Neighbour> absent) {
+    if (absent.isEmpty()) {
+      return true;
+    }
+    AbsentShapes.Request wanted = halo.absent.request(absent);
+    RowsAtHome named = wanted.rows();
+    Batch shapes = fetch(named.ranges(), named.shapes(tableId, side.scan().columns().getFirst()));
+    if (shapes != null) {
+      wanted.fulfil(shapes);
+    }
+    return shapes != null;
+  }
+
+  /** Returns the absent shapes whose boxes pass a test that also holds of any larger box. */
+  List<Neighbour> absentNear(Predicate<Box> test) {
+    return halo.absent.isEmpty()
+        ? List.of()
+        : halo.shapes.stream()
+            .flatMap(source -> Arrays.stream(source.near(test)).mapToObj(source::get))
+            .filter(Neighbour::isAbsent)
+            .toList();
+  }
+
+  /** Returns the rows of other workers' tasks, or null if there is no room for them. */
+  private Batch fetch(KeyRanges keys, Plan plan) {
+    if (isFull) {
+      return null;
+    }
     long before = memory.bytes();
-    BufferedRows rows = new BufferedRows(request.types());
-    try (BatchSource response = context.delegate(missing, request)) {
+    BufferedRows rows = new BufferedRows(plan.types());
+    try (BatchSource response = context.delegate(keys, plan)) {
       for (Batch batch = response.next(); batch != null; batch = response.next()) {
         rows.add(batch);
         long wanted = before + COPIES * rows.bytes();
         if (wanted > context.memory().limit() / MEMORY_SHARE || !memory.tryResize(wanted)) {
           memory.resize(before);
           isFull = true;
-          return false;
+          return null;
         }
       }
     }
-    halo.add(rows.drain());
-    covered = covered.union(missing);
-    return true;
+    return rows.drain();
   }
 
   @Override
@@ -205,6 +251,10 @@ public final class Neighbourhood implements Surroundings, AutoCloseable {
     List<Neighbours> all = new ArrayList<>(stored);
     all.addAll(halo.shapes);
     return all;
+  }
+
+  List<Neighbours> pulledShapes() {
+    return List.copyOf(halo.shapes);
   }
 
   /** At least the points in the boxes that pass a test which also holds of any larger box. */

@@ -38,10 +38,11 @@ final class Residual {
             .filter(term -> repeatable && !AdaptiveBatchSize.isNeededFor(term))
             .toList();
     cheapTerms = cheap.isEmpty() ? null : ExpressionCompiler.compile(Expr.and(cheap));
-    condition =
-        repeatable && !edge.kind().outputsRight()
-            ? ExpressionCompiler.compile(edge.residual())
-            : null;
+    condition = wantsOneMatch(edge) ? ExpressionCompiler.compile(edge.residual()) : null;
+  }
+
+  static boolean wantsOneMatch(JoinEdge edge) {
+    return !edge.kind().outputsRight() && Determinism.canMove(edge.residual());
   }
 
   OfBatch forBatch(Batch probes) {

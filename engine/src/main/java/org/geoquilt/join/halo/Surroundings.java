@@ -28,8 +28,14 @@ public interface Surroundings {
     return true;
   }
 
-  /** Fetches what is missing in these boxes. False if there is no room for it. */
+  /**
+   * Fetches the rows that are missing in these boxes. Their shapes may stay {@linkplain
+   * Neighbour#isAbsent absent}. Returns false if there is no room for them.
+   */
   boolean cover(List<Box> boxes);
+
+  /** Fetches absent shapes, which may repeat. Returns false if there is no room for them. */
+  boolean load(List<Neighbour> absent);
 
   /**
    * The side's outputs, from those that {@link Neighbours#expand} gave for rows with these shapes.

@@ -12,6 +12,9 @@ final class Candidate {
   /** Its number in the last {@link Ranking} that it was part of. */
   int slot = -1;
 
+  /** Whether its shape is absent, and has been asked for. */
+  boolean isAwaited;
+
   Candidate(Neighbours source, int row) {
     this.source = source;
     this.row = row;

@@ -72,6 +72,12 @@ final class ComputedSurroundings implements Surroundings {
     return load(covered.union(wanted)) || load(wanted);
   }
 
+  /** No shape is ever absent. */
+  @Override
+  public boolean load(List<Neighbour> absent) {
+    return true;
+  }
+
   private boolean load(KeyRanges ranges) {
     List<SideIndex> indexes = new ArrayList<>(source.indexes());
     int rows = 0;

@@ -209,15 +209,18 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       int[] pending = rows;
       double gap = firstGap();
       int rounds = plan.bounded() ? MOST_ROUNDS_IF_BOUNDED : MOST_ROUNDS;
-      for (int round = 1; pending.length > 0; round++, gap *= GROWTH) {
+      while (pending.length > 0) {
         RunSearch search = new RunSearch(ranking, pending, gap, task.context::checkpoint);
         search.run();
         left.addAll(search.crowded);
         pending = search.deferred.toIntArray();
-        if (pending.length > 0 && (round == rounds || !surroundings.cover(search.missing))) {
+        boolean looksFarther = !search.missing.isEmpty();
+        if ((looksFarther && (--rounds == 0 || !surroundings.cover(search.missing)))
+            || !surroundings.load(search.absent)) {
           left.addElements(left.size(), pending);
           break;
         }
+        gap *= looksFarther ? GROWTH : 1;
       }
       left.addAll(ranking.exhausted);
       ranking.exhausted.forEach(exhausted::set);

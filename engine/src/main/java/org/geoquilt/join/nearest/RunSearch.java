@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Metric;
+import org.geoquilt.join.halo.Neighbour;
 import org.geoquilt.join.halo.Neighbours;
 import org.geoquilt.join.halo.Places;
 import org.geoquilt.join.halo.Surroundings;
@@ -31,6 +32,9 @@ final class RunSearch {
   final IntArrayList deferred = new IntArrayList();
 
   final List<Box> missing = new ArrayList<>();
+
+  /** The shapes that they wait for, of which only the boxes have come. */
+  final List<Neighbour> absent = new ArrayList<>();
 
   /** The probes that have too many candidates. */
   final IntArrayList crowded = new IntArrayList();
@@ -83,6 +87,7 @@ final class RunSearch {
       int own = source;
       sources.get(own).searchNearestFirst(list.horizon, row -> list.offer(candidate(own, row)));
     }
+    narrowIfOneShape(run, list);
     if (!list.isTooLong()
         && side.covers(run.box, run.bulge, metric.greatestDistance(list.reach()))) {
       narrow(run, list);
@@ -113,7 +118,7 @@ final class RunSearch {
   private void narrow(Run run, Shortlist wider) {
     List<Candidate> candidates = wider.candidates();
     if (candidates.size() <= ranking.wanted || !run.isDivisible()) {
-      ranking.add(probes, run.from, run.to, run.box.margin() == 0, candidates);
+      rank(run, candidates);
       return;
     }
     wider.sort();
@@ -122,8 +127,36 @@ final class RunSearch {
         part -> {
           Shortlist list = shortlist(part, MOST_CANDIDATES);
           list.offerAll(wider);
+          narrowIfOneShape(part, list);
           narrow(part, list);
         });
+  }
+
+  private void narrowIfOneShape(Run run, Shortlist list) {
+    int probe = probes[run.from];
+    if (run.to - run.from == 1 && places.isShape(probe)) {
+      list.narrowToShape(
+          neighbour -> places.distance(probe, neighbour, side, metric),
+          distance -> metric.reach(run.box, run.bulge, distance));
+    }
+  }
+
+  private void rank(Run run, List<Candidate> candidates) {
+    boolean waits = false;
+    for (Candidate candidate : candidates) {
+      if (candidate.neighbour.isAbsent()) {
+        waits = true;
+        if (!candidate.isAwaited) {
+          candidate.isAwaited = true;
+          absent.add(candidate.neighbour);
+        }
+      }
+    }
+    if (waits) {
+      deferred.addElements(deferred.size(), probes, run.from, run.to - run.from);
+    } else {
+      ranking.add(probes, run.from, run.to, run.box.margin() == 0, candidates);
+    }
   }
 
   private Shortlist shortlist(Run run, int most) {

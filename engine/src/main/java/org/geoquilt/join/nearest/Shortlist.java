@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.DoubleFunction;
+import java.util.function.ToDoubleFunction;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Horizon;
 import org.geoquilt.geometry.IndexedShape;
@@ -80,9 +82,9 @@ final class Shortlist {
     if (!(least <= horizon.limit)) {
       return;
     }
-    if (box.margin() < radius && metric.suits(box)) {
-      // Indexing so small a shape would narrow the list but little.
-      add(candidate, least, horizon.gapTo(box.minX(), box.minY()) + box.margin());
+    if (neighbour.isAbsent() || (box.margin() < radius && metric.suits(box))) {
+      // Indexing a shape that is smaller than the run would narrow the list but little.
+      add(candidate, least, greatestGapTo(box));
       return;
     }
     IndexedShape shape = neighbour.shape();
@@ -95,6 +97,49 @@ final class Shortlist {
         Math.min(1.001 * horizon.limit, metric.isGeodesic() ? 360 : Double.POSITIVE_INFINITY);
     double gap = side == Side.INSIDE ? 0 : shape.gapToEdges(horizon.x, horizon.y, cutOff);
     add(candidate, side == Side.OUTSIDE ? gap : 0, gap < cutOff ? gap : Double.POSITIVE_INFINITY);
+  }
+
+  private double greatestGapTo(Box box) {
+    return metric.suits(box)
+        ? horizon.gapTo((box.minX() + box.maxX()) / 2, (box.minY() + box.maxY()) / 2)
+            + metric.radius(box)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * For a run of one shape, whose m nearest are mostly much nearer to its edge than to its centre.
+   * It measures m likely ones, and drops the candidates whose boxes are farther than those.
+   *
+   * @param distance from that shape, or NaN if it is not known
+   * @param within gives boxes that every row within a distance of that shape meets
+   */
+  void narrowToShape(ToDoubleFunction<Neighbour> distance, DoubleFunction<List<Box>> within) {
+    if (isTooLong() || candidates().size() < wanted) {
+      return;
+    }
+    sort();
+    double farthest = 0;
+    int measured = 0;
+    for (int i = 0; i < candidates.size() && measured < wanted; i++) {
+      Neighbour neighbour = candidates.get(i).neighbour;
+      double found = neighbour.isAbsent() ? Double.NaN : distance.applyAsDouble(neighbour);
+      if (!Double.isNaN(found)) {
+        farthest = Math.max(farthest, found);
+        measured++;
+      }
+    }
+    if (measured < wanted) {
+      return;
+    }
+    double gap = metric.greatestGap(farthest);
+    reach = Math.min(reach, gap + 4 * metric.error(gap, around));
+    List<Box> near = within.apply(metric.greatestDistance(reach));
+    for (int i = 0; i < candidates.size(); i++) {
+      if (near.stream().noneMatch(candidates.get(i).neighbour.box::intersects)) {
+        leastGaps.set(i, Double.POSITIVE_INFINITY);
+      }
+    }
+    horizon.limit = Math.min(horizon.limit, reach + radius);
   }
 
   private void add(Candidate candidate, double least, double greatest) {

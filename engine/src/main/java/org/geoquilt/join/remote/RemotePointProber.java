@@ -96,10 +96,8 @@ public record RemotePointProber(JoinEdge edge, RemoteTasks tasks) {
         long[] sent = ((LongVector) batch.column(RemoteProbe.POSITION).flat()).values();
         int[] left = new int[batch.size()];
         Arrays.setAll(left, row -> positions[(int) sent[row]]);
-        List<Vector> columns =
-            batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
         return new CandidatePairs(
-            left, new Batch(left.length, columns), RowNumbers.range(0, left.length));
+            left, tasks.sideColumns(edge, batch), RowNumbers.range(0, left.length));
       }
     };
   }

@@ -3,11 +3,12 @@ package org.geoquilt.join.remote;
 import com.google.common.collect.Iterators;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.geoquilt.data.type.Type;
@@ -16,10 +17,11 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ComputedPoints;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.BorderLookup;
 import org.geoquilt.join.probe.JoinIndexes;
@@ -31,8 +33,11 @@ import org.geoquilt.join.probe.ShapeSearch;
 import org.geoquilt.join.probe.ShapeSearch.Scope;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.hashjoin.CandidatePairs;
+import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.RemoteProbe;
+import org.geoquilt.scan.GiantName;
 import org.geoquilt.scan.SegmentIndex;
+import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.scan.StoredTable;
 import org.geoquilt.storage.Segment;
@@ -98,17 +103,7 @@ public final class RemoteProbeHandler implements BatchSource {
       return Collections.emptyIterator();
     }
     Iterator<Matches> found = new PointSearch(source, points, context::checkpoint).find();
-    return Iterators.transform(
-        Iterators.concat(
-            Iterators.transform(
-                Iterators.filter(found, some -> some.rows().length > 0), Matches::expand)),
-        pairs -> {
-          long[] position = new long[pairs.size()];
-          Arrays.setAll(position, pair -> points.positions()[pairs.left()[pair]]);
-          Vector none = Vector.constant(Type.BIGINT, null, position.length);
-          return new Batch(position.length, List.of(new LongVector(position), none, none))
-              .beside(pairs.rightRows().take(pairs.right()));
-        });
+    return report(found, points.positions(), (_, _) -> false);
   }
 
   /** A shape that is in no segment here does not touch these ranges. */
@@ -150,34 +145,64 @@ public final class RemoteProbeHandler implements BatchSource {
     if (context.takesFastPath(true)) {
       borders.assist(search);
     }
+    return report(
+        search.find(),
+        positions,
+        (found, pair) ->
+            search.isWitnessed(found.side(), found.probes()[pair], found.rows()[pair]));
+  }
+
+  private Iterator<Batch> report(
+      Iterator<Matches> all, int[] positions, BiPredicate<Matches, Integer> isWitnessed) {
     return Iterators.concat(
         Iterators.transform(
-            search.find(),
+            Iterators.filter(all, found -> found.rows().length > 0),
             found ->
                 Iterators.transform(
                     found.side().expand(RowNumbers.range(0, found.rows().length), found.rows()),
-                    pairs -> report(search, found, pairs, positions))));
+                    pairs ->
+                        report(found, pairs, positions, pair -> isWitnessed.test(found, pair)))));
   }
 
-  private Batch report(ShapeSearch search, Matches found, CandidatePairs pairs, int[] positions) {
+  private Batch report(
+      Matches found, CandidatePairs pairs, int[] positions, IntPredicate isWitnessed) {
     int size = pairs.size();
+    SegmentScan scan = found.side().scan();
+    int[] rows = RowNumbers.take(found.rows(), pairs.left());
     long[] position = new long[size];
     long[] witnessed = new long[size];
     boolean[] owned = new boolean[size];
     for (int i = 0; i < size; i++) {
-      int probe = found.probes()[pairs.left()[i]];
-      int row = found.rows()[pairs.left()[i]];
-      position[i] = positions[probe];
-      owned[i] = !search.isWitnessed(found.side(), probe, row);
-      witnessed[i] = owned[i] ? 0 : found.side().scan().segment.rowId(row);
+      position[i] = positions[found.probes()[pairs.left()[i]]];
+      owned[i] = !isWitnessed.test(pairs.left()[i]);
+      witnessed[i] = owned[i] ? 0 : scan.segment.rowId(rows[i]);
     }
-    KeyRanges ranges = context.ranges();
     List<Vector> columns =
         List.of(
             new LongVector(position),
             new LongVector(witnessed, owned),
-            Vector.constant(Type.BIGINT, ranges.firstKey(0), size));
-    return new Batch(size, columns).beside(pairs.rightRows().take(pairs.right()));
+            Vector.constant(Type.BIGINT, context.ranges().firstKey(0), size));
+    return new Batch(size, columns)
+        .beside(withGiantsNamed(scan, rows, pairs.rightRows().take(pairs.right())));
+  }
+
+  /** Returns the column of names, and then the outputs of these rows without those giants. */
+  private Batch withGiantsNamed(SegmentScan scan, int[] rows, Batch outputs) {
+    JoinSide.IndexedSide side = (JoinSide.IndexedSide) request.edge().side();
+    if (!side.outputsGeometry() || scan.segment.onlyPoints()) {
+      Vector none = Vector.constant(Type.BYTEA, null, rows.length);
+      return new Batch(rows.length, List.of(none)).beside(outputs);
+    }
+    Object[] names = new Object[rows.length];
+    int[] others = rows.clone();
+    for (int i = 0; i < rows.length; i++) {
+      if (scan.segment.form(rows[i]) == SpatialForm.GIANT) {
+        names[i] = GiantName.CODEC.encode(GiantName.of(scan.segment, rows[i]));
+        others[i] = -1;
+      }
+    }
+    return new Batch(rows.length, List.of(new ObjectVector(names)))
+        .beside(side.withGeometry(outputs, scan.geometry(others)));
   }
 
   @Override

@@ -229,11 +229,9 @@ public final class RemoteProber {
           counted.add(row);
         }
       }
-      List<Vector> sideColumns =
-          batch.columns().subList(RemoteProbe.SIDE_COLUMNS, batch.columns().size());
       int[] right = counted.toIntArray();
       return new CandidatePairs(
-          RowNumbers.take(left, right), new Batch(batch.size(), sideColumns), right);
+          RowNumbers.take(left, right), tasks.sideColumns(edge, batch), right);
     }
 
     /** The first witness of a pair counts, with all the rows that the match stands for. */

@@ -103,7 +103,7 @@ final class Dispatch implements BatchSource {
    */
   void start(KeyRanges ranges, String worker) {
     routing.ignoreLoad();
-    if (dispatcher.peers().health().usable().contains(worker)) {
+    if (routing.sharesEvenly() || dispatcher.peers().health().usable().contains(worker)) {
       launch(worker, ranges);
     } else {
       send(ranges);

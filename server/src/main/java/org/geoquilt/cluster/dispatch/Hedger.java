@@ -151,7 +151,7 @@ final class Hedger {
   }
 
   private void judge(ClusterHealth health, long lateAfter) {
-    if (readsMemo
+    if ((readsMemo || routing.sharesEvenly())
         && running.stream()
             .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
       return;

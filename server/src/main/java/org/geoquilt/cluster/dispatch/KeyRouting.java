@@ -40,6 +40,7 @@ final class KeyRouting {
   private final PeerMonitor peers;
   private Layout layout;
   private boolean steady;
+  private boolean sharesEvenly;
   private double longestDelayMillis;
   private PlanCosts.OfKind costs = new PlanCosts.OfKind();
 
@@ -79,6 +80,16 @@ final class KeyRouting {
     steady = true;
   }
 
+  /** The same, and a mirror keeps its keys until it has failed, though it may be suspect. */
+  void shareEvenly() {
+    steady = true;
+    sharesEvenly = true;
+  }
+
+  boolean sharesEvenly() {
+    return sharesEvenly;
+  }
+
   /** Whether a gateway picks the mirrors by their load, so that one is as good as another. */
   boolean choosesFreely() {
     return !steady && compactWeight < Double.POSITIVE_INFINITY;
@@ -94,8 +105,13 @@ final class KeyRouting {
     failed.clear();
   }
 
-  /** Among the usable workers. */
+  /** Among the usable workers, or among all if the shares are even. */
   Division divide(KeyRanges ranges) {
+    if (sharesEvenly) {
+      boolean isQuestion = compactWeight == Double.POSITIVE_INFINITY;
+      Terms even = isQuestion ? new Terms(_ -> ReplicaLoad.IDLE, compactWeight) : Terms.USUAL;
+      return ReplicaSelector.divide(layout, ranges, layout.workers(), failed, even);
+    }
     Terms terms =
         steady
             ? Terms.USUAL

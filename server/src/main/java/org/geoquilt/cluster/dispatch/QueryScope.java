@@ -78,7 +78,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** Who each share of the last {@link #divide} was for, so that it is not divided once more. */
   private final Map<KeyRanges, String> lastDivision = new HashMap<>();
 
-  private boolean ignoresLoad;
+  private RoutingOptions options = RoutingOptions.USUAL;
 
   protected QueryScope(Dispatcher dispatcher, Origin origin, MemoryBudget memory) {
     this.dispatcher = dispatcher;
@@ -287,23 +287,19 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
    * are a task's questions to its peers: they are small, and all the other tasks are asking too.
    */
   final KeyRouting newRouting(boolean narrow) {
-    if (origin.depth > 0) {
-      return new KeyRouting(layout(), Double.POSITIVE_INFINITY, dispatcher.peers());
-    }
+    double ofStage = narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight();
     KeyRouting routing =
         new KeyRouting(
-            layout(),
-            narrow ? NARROW_COMPACT_WEIGHT : Terms.USUAL.compactWeight(),
-            dispatcher.peers());
-    if (ignoresLoad) {
-      routing.ignoreLoad();
+            layout(), origin.depth > 0 ? Double.POSITIVE_INFINITY : ofStage, dispatcher.peers());
+    if (options.evenShares()) {
+      routing.shareEvenly();
     }
     return routing;
   }
 
-  /** Divides keys alike in every run from now on, so that what each node uses can be compared. */
-  public final void ignoreLoad() {
-    ignoresLoad = true;
+  /** Sets the options of the tasks that are sent from now on. */
+  public final void follow(RoutingOptions chosen) {
+    options = chosen;
   }
 
   /** Returns what a task sent from here should cost, if its keys would cost so much of a query. */
@@ -328,6 +324,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
         expectedMillis,
         acknowledge,
         isProfiled(),
+        options,
         origin.depth > 0 ? Set.of() : dispatcher.peers().unreached());
   }
 

@@ -28,6 +28,7 @@ import org.geoquilt.rpc.RpcMethod;
  * @param acknowledge whether the worker must say when it begins, so that its death counts against
  *     the task however soon it comes
  * @param profiled whether the query is under EXPLAIN ANALYZE
+ * @param options the session's
  * @param unreached the workers that the query's gateway cannot reach
  */
 public record Task(
@@ -45,6 +46,7 @@ public record Task(
     double expectedMillis,
     boolean acknowledge,
     boolean profiled,
+    RoutingOptions options,
     Set<String> unreached)
     implements HasAttachments<Task> {
   public static final RpcMethod.ServerStreaming<Task, TaskReply> RUN =
@@ -87,6 +89,7 @@ public record Task(
         expectedMillis,
         acknowledge,
         profiled,
+        options,
         unreached);
   }
 }

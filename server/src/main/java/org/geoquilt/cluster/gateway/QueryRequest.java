@@ -2,6 +2,7 @@ package org.geoquilt.cluster.gateway;
 
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.cluster.dispatch.RoutingOptions;
 import org.geoquilt.operator.ExchangeLimits;
 import org.geoquilt.plan.Plan;
 
@@ -12,7 +13,6 @@ import org.geoquilt.plan.Plan;
  * @param snapshot which the caller keeps pinned until it has closed the query
  * @param sql the statement's text, for {@code system.queries}
  * @param timeLimits it is refused if its turn would come too late for them
- * @param evenShares whether mirrors get equal parts of their region, however slow or busy they are
  */
 public record QueryRequest(
     Plan plan,
@@ -21,7 +21,7 @@ public record QueryRequest(
     String sql,
     ExchangeLimits exchangeLimits,
     TimeLimits timeLimits,
-    boolean evenShares) {
+    RoutingOptions routing) {
   /** The session that asks. */
   public record Client(Principal principal, int pid, String applicationName) {}
 
@@ -31,7 +31,7 @@ public record QueryRequest(
 
   public QueryRequest(
       Plan plan, Snapshot snapshot, Client client, String sql, ExchangeLimits exchangeLimits) {
-    this(plan, snapshot, client, sql, exchangeLimits, TimeLimits.NONE, false);
+    this(plan, snapshot, client, sql, exchangeLimits, TimeLimits.NONE, RoutingOptions.USUAL);
   }
 
   public String user() {

@@ -64,9 +64,7 @@ final class RunningQuery implements Query, QueryLog.Entry {
     this.scope = scope;
 
     scope.limitTime(request.timeLimits());
-    if (request.evenShares()) {
-      scope.ignoreLoad();
-    }
+    scope.follow(request.routing());
     scope.limitExchanges(request.exchangeLimits());
     this.whenEnded = whenEnded;
     unregister = scope.memory().whenPreempted(this::cancel);

@@ -18,6 +18,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.dispatch.BatchAssembler;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.cluster.dispatch.RoutingOptions;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
@@ -197,6 +198,7 @@ public final class TaskService {
             0,
             false,
             false,
+            RoutingOptions.USUAL,
             Set.of());
     warmUps.put(query, new Environment(rows, warmUpScheduler.get()));
     try (OutgoingCall<Task, TaskReply> call =

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -18,13 +17,9 @@ import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
-import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.memory.MemoryBudget;
-import org.geoquilt.plan.HaloScan;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.scan.DeltaSegments;
 import org.geoquilt.storage.TableSegments;
@@ -97,6 +92,7 @@ final class WorkerScope extends QueryScope {
     this.refs = refs;
     this.rims = rims;
     this.keepsSpools = keepsSpools;
+    follow(task.options());
   }
 
   /** Returns how long this worker has had the task. */
@@ -154,26 +150,11 @@ final class WorkerScope extends QueryScope {
 
   @Override
   public TableSegments tableWithRims(long id) {
+    if (!task.options().usesRims()) {
+      return table(id);
+    }
     return viewsWithRims.computeIfAbsent(
         id, _ -> rims.extend(decodedTable(id).log(), table(id), this));
-  }
-
-  /** A halo is read here, at the keys at which all its tables have copies. */
-  @Override
-  public BatchSource delegate(KeyRanges ranges, Plan plan) {
-    Set<Long> ids = plan instanceof HaloScan ? ReferencedTables.of(plan) : Set.of();
-    if (ids.isEmpty() || !ids.stream().allMatch(this::mayHaveRim)) {
-      return super.delegate(ranges, plan);
-    }
-    KeyRanges here =
-        ids.stream().map(id -> tableWithRims(id).held()).reduce(ranges, KeyRanges::intersection);
-    KeyRanges elsewhere = ranges.minus(here);
-    ids.forEach(id -> wantInRim(id, () -> elsewhere));
-    if (here.isEmpty()) {
-      return super.delegate(ranges, plan);
-    }
-    BatchSource asked = elsewhere.isEmpty() ? () -> null : super.delegate(elsewhere, plan);
-    return new RimScope(this, here).open(plan).followedBy(asked);
   }
 
   @Override
@@ -184,7 +165,8 @@ final class WorkerScope extends QueryScope {
   }
 
   private boolean mayHaveRim(long id) {
-    return !decodedTable(id).geometry().isMostlyPoints()
+    return task.options().usesRims()
+        && !decodedTable(id).geometry().isMostlyPoints()
         && decodedTable(id).log().delta().isEmpty();
   }
 

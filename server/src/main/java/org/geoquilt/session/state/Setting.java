@@ -51,6 +51,9 @@ public record Setting(
    */
   public static final String EVEN_SHARES = "geoquilt.even_shares";
 
+  /** While it is off, a query's counters are those of a first run. See journal/scaling-law.md. */
+  public static final String USE_RIMS = "geoquilt.use_rims";
+
   /** Up to so many rows of an exchange go through the gateway. */
   public static final String GATHER_ROWS = "geoquilt.gather_rows";
 
@@ -127,6 +130,7 @@ public record Setting(
               free(BUSY_TIMEOUT, "1h", DURATION.pattern()),
               free(GATHER_ROWS, Long.toString(ExchangeLimits.USUAL.gatherRows()), "\\d{1,9}"),
               free(EVEN_SHARES, "off", ON_OR_OFF),
+              free(USE_RIMS, "on", ON_OR_OFF),
               free(AS_OF, "", "(?s).{0,200}"),
               free(LOAD_LABEL, "", "(?s).{0,200}"),
               free(LOAD_DIGEST, "", "(?s).{0,200}"),

@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.cluster.dispatch.RoutingOptions;
 import org.geoquilt.data.type.TimeSettings;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -341,8 +342,9 @@ public final class Settings {
     return Setting.isOn(get(Setting.KEEP_ROW_ORDER));
   }
 
-  public boolean wantsEvenShares() {
-    return Setting.isOn(get(Setting.EVEN_SHARES));
+  public RoutingOptions routingOptions() {
+    return new RoutingOptions(
+        Setting.isOn(get(Setting.EVEN_SHARES)), Setting.isOn(get(Setting.USE_RIMS)));
   }
 
   public boolean isReadOnly() {

@@ -146,7 +146,7 @@ public final class StatementQueries {
         context.text(),
         ExchangeLimits.ofRows(Long.parseLong(settings.get(Setting.GATHER_ROWS))),
         timeLimits(),
-        settings.wantsEvenShares());
+        settings.routingOptions());
   }
 
   private TimeLimits timeLimits() {

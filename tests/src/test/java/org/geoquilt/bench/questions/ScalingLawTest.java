@@ -10,11 +10,9 @@ import java.io.IOException;
 import java.net.URL;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.geoquilt.KnownBug;
 import org.geoquilt.bench.mix.BenchClient;
 import org.junit.jupiter.api.DynamicTest;
@@ -40,12 +38,7 @@ class ScalingLawTest {
   /** Memory is reserved in steps. */
   private static final long MEMORY_STEP = 1 << 20;
 
-  /**
-   * These fetch whole giants and rims, which workers then keep. After other questions, their
-   * counters would show what those had left on the mirrors that happened to be chosen.
-   */
-  private static final Set<String> ASKED_COLD =
-      Set.of("parcel_share_protected", "far_from_any_burn");
+  private static final int MOST_ASKINGS = 4;
 
   /** The share of the law's bound that a question must need at least, and may need at most. */
   private record Expectation(double least, double most) {
@@ -57,42 +50,35 @@ class ScalingLawTest {
     List<Question> questions = new ArrayList<>(QuestionSet.FIELDWORK.questions());
     questions.addAll(QuestionSet.SURVEY.questions());
     questions.addAll(RandomQuestions.generate(1, 40));
-    questions.sort(Comparator.comparing(question -> !ASKED_COLD.contains(question.name())));
     return compareWithLargeCluster(questions, costsInSmallCluster(questions));
   }
 
   /**
    * The law is about a fixed share for each worker. Routing would give a worker its whole region,
-   * three shares, whenever a busy machine made its mirrors look slow.
+   * three shares, whenever a busy machine made its mirrors look slow. Rims would hide what a
+   * question fetches, by as much as the questions before it had happened to leave.
    */
   private static BenchClient connect(AtlasCluster cluster) throws SQLException {
     BenchClient client = cluster.connectAsIfLarge();
     client.execute("SET geoquilt.even_shares = on");
+    client.execute("SET geoquilt.use_rims = off");
     return client;
   }
 
-  /** A cold question may meet other mirrors in a second run, and each greater counter counts. */
+  /** A task that is sent again gives some worker a second share, whatever the cluster's size. */
   private static QuestionCost cost(BenchClient client, Question question) throws SQLException {
-    QuestionCost first = QuestionCost.of(client, question);
-    if (!ASKED_COLD.contains(question.name())) {
-      return first;
+    QuestionCost cost = QuestionCost.of(client, question);
+    for (int asked = 1; cost.retries() > 0 && asked < MOST_ASKINGS; asked++) {
+      System.out.printf("%s had %d tasks sent again%n", question.name(), cost.retries());
+      cost = QuestionCost.of(client, question);
     }
-    QuestionCost second = QuestionCost.of(client, question);
-    return new QuestionCost(
-        first.answer(),
-        first.seconds(),
-        first.cpuMillis(),
-        first.busiestWorkerCpuMillis(),
-        first.gatewayCpuMillis(),
-        Math.max(first.busiestNodeBytes(), second.busiestNodeBytes()),
-        Math.max(first.peakMemoryBytes(), second.peakMemoryBytes()),
-        first.spilledBytes());
+    return cost;
   }
 
   private static Map<String, QuestionCost> costsInSmallCluster(List<Question> questions)
       throws SQLException, InterruptedException {
     Map<String, QuestionCost> small = new HashMap<>();
-    try (AtlasCluster cluster = AtlasCluster.load(WORKERS, SCALE);
+    try (AtlasCluster cluster = AtlasCluster.loadOnFixedLayout(WORKERS, SCALE);
         BenchClient client = connect(cluster)) {
       for (Question question : questions) {
         small.put(question.name(), cost(client, question));
@@ -105,7 +91,7 @@ class ScalingLawTest {
       List<Question> questions, Map<String, QuestionCost> small) throws Exception {
     Map<String, Expectation> known = knownBreaches();
     List<DynamicTest> verdicts = new ArrayList<>();
-    try (AtlasCluster cluster = AtlasCluster.load(4 * WORKERS, 4 * SCALE);
+    try (AtlasCluster cluster = AtlasCluster.loadOnFixedLayout(4 * WORKERS, 4 * SCALE);
         BenchClient client = connect(cluster)) {
       for (Question question : questions) {
         Expectation expected = known.getOrDefault(question.name(), Expectation.OBEYS);
@@ -119,16 +105,17 @@ class ScalingLawTest {
 
   private static DynamicTest verdict(
       String name, QuestionCost before, QuestionCost after, Expectation expected) {
+    double share = shareOfBound(before, after);
     String line =
-        "%-28s KiB through a node: %6d to %6d; of memory: %6d to %6d"
+        "%-28s %.2f of its bound; KiB through a node: %6d to %6d; of memory: %6d to %6d"
             .formatted(
                 name,
+                share,
                 before.busiestNodeBytes() >> 10,
                 after.busiestNodeBytes() >> 10,
                 before.peakMemoryBytes() >> 10,
                 after.peakMemoryBytes() >> 10);
     System.out.println(line);
-    double share = shareOfBound(before, after);
     return DynamicTest.dynamicTest(
         name,
         () -> {
