@@ -586,3 +586,4 @@ The section on two questions of the scaling law is outdated by [scaling-law.md](
 - The tiles are placed once from a sample, and do not move. The limits also hold on four other layouts.
 - A question for which a task was sent again is asked again, up to three times, whatever its counters were. The last run counts. That happened once in six runs, at a load of 250.
 - `random_23` need no longer break the law, since it is mended.
+**`ShapeSweepTest` leaves out the functions of rasters**, which are new. `RastersAgainstPostgisTest` compares those, and fails if one of them is in none of its queries. `BackupTest` has one more column, a raster.

@@ -60,7 +60,7 @@ public final class CsvOutput implements RowWriter {
         .filter(column -> column.type().isSpatial())
         .findFirst()
         .map(columns::indexOf)
-        .orElse(Column.tiledAmong(columns));
+        .orElse(Column.drawnAmong(columns));
   }
 
   private static final class AsInCopy implements QuoteStrategy {

@@ -41,7 +41,7 @@ public final class GeoJsonOutput implements RowWriter {
     this.shapes = shapes;
     functions = new GeometryConversions(added);
     this.columns = columns;
-    spatial = Column.tiledAmong(columns);
+    spatial = Column.drawnAmong(columns);
     names = distinctNames(columns, spatial);
     json = new JsonFactory().createGenerator(out);
     json.writeStartObject();

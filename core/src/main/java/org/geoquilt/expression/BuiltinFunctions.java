@@ -13,6 +13,10 @@ import org.geoquilt.expression.function.json.JsonOperators;
 import org.geoquilt.expression.function.math.ArithmeticOperators;
 import org.geoquilt.expression.function.math.MathFunctions;
 import org.geoquilt.expression.function.math.NumericFunctions;
+import org.geoquilt.expression.function.raster.ClipCall;
+import org.geoquilt.expression.function.raster.PixelValues;
+import org.geoquilt.expression.function.raster.RasterAccessors;
+import org.geoquilt.expression.function.raster.RasterStatistics;
 import org.geoquilt.expression.function.spatial.BufferFunctions;
 import org.geoquilt.expression.function.spatial.ClusteringFunctions;
 import org.geoquilt.expression.function.spatial.DumpFunctions;
@@ -94,6 +98,10 @@ public final class BuiltinFunctions {
     LinearReferencingFunctions.defineIn(registry);
     SimplificationFunctions.defineIn(registry);
     TransformFunctions.defineIn(registry);
+    RasterAccessors.defineIn(registry);
+    PixelValues.defineIn(registry);
+    ClipCall.defineIn(registry);
+    RasterStatistics.defineIn(registry);
     return registry;
   }
 }

@@ -27,6 +27,7 @@ import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.function.Overload;
 import org.geoquilt.expression.function.OverloadResolver;
+import org.geoquilt.expression.function.raster.RasterAccessors;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.runtime.Checkpoint;
 
@@ -55,7 +56,8 @@ public final class Expressions {
           "<=",
           ">",
           ">=",
-          "random");
+          "random",
+          RasterAccessors.HULL);
 
   private Expressions() {}
 
@@ -66,6 +68,10 @@ public final class Expressions {
   /** A function, operator or special form, by the name that {@link Expr.Call} describes. */
   public static Expr call(String name, List<Expr> given) {
     List<Expr> arguments = BlankPadding.arguments(name, given);
+    Expr ofRasters = RasterCalls.build(name, arguments);
+    if (ofRasters != null) {
+      return ofRasters;
+    }
     return SpecialForms.has(name)
         ? SpecialForms.build(name, arguments)
         : ZeroBasedArrays.call(name, arguments, Expressions::resolved);
@@ -209,6 +215,9 @@ public final class Expressions {
     }
     if (!Casts.allows(expr.type(), type, context)) {
       return Optional.empty();
+    }
+    if (expr.type() == Type.RASTER && type == Type.GEOMETRY) {
+      return Optional.of(RasterCalls.hull(expr));
     }
     if (expr instanceof Expr.Constant(Object value, Type from) && from == UNKNOWN) {
       Object read =

@@ -32,6 +32,7 @@ import org.geoquilt.optimizer.rule.NearestRows;
 import org.geoquilt.optimizer.rule.OuterJoinRewrite;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.SemiJoinPushdown;
+import org.geoquilt.optimizer.rule.StoredHulls;
 import org.geoquilt.optimizer.rule.SubqueryWindows;
 import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
@@ -64,7 +65,8 @@ public final class Optimizer {
     Snapshot snapshot = Concealment.forPlanning(logical, stored);
     LocalKeyCounts keyCounts = new LocalKeyCounts(snapshot, uniqueness);
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
-    Plan simple = NearestJoinPushdown.apply(PredicatePushdown.apply(TruthTests.apply(logical)));
+    Plan outlined = new StoredHulls(estimates).rewrite(logical);
+    Plan simple = NearestJoinPushdown.apply(PredicatePushdown.apply(TruthTests.apply(outlined)));
     Plan pushed =
         new CoordinateWindow(estimates)
             .rewrite(

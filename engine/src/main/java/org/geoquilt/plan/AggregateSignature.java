@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.raster.RasterStatistics;
 
 /**
  * The overload of an aggregate that PostgreSQL would choose. Arguments must be cast to exactly the
@@ -47,11 +48,15 @@ public record AggregateSignature(List<Type> parameters, Type result) {
           "any_value",
           "st_union",
           "st_collect",
-          "st_extent");
+          "st_extent",
+          RasterStatistics.AGGREGATE);
 
   /** Whether a function of this name, in lower case, and this many arguments is an aggregate. */
   public static boolean isAggregate(String name, int argumentCount) {
-    return NAMES.contains(name) && (!name.startsWith("st_") || argumentCount == 1);
+    return NAMES.contains(name)
+        && (!name.startsWith("st_")
+            || argumentCount == 1
+            || name.equals(RasterStatistics.AGGREGATE));
   }
 
   /** Whether its result is sure to be the same in whatever order the rows come. */
@@ -103,7 +108,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
           case 2 -> binary(name, arguments.getFirst(), arguments.getLast());
           default -> null;
         };
-    if (name.startsWith("st_") && !NAMES.contains(name)) {
+    if (name.startsWith("st_") && (!NAMES.contains(name) || arguments.contains(Type.RASTER))) {
       throw SqlException.unsupported("the function " + name);
     }
     if (signature == null) {
@@ -127,6 +132,7 @@ public record AggregateSignature(List<Type> parameters, Type result) {
       case "min", "max" -> extreme(type.isString() && type != Type.BPCHAR ? Type.TEXT : type);
       case "bool_and", "bool_or", "every" -> only(Type.BOOLEAN, given, Type.BOOLEAN);
       case "st_union", "st_makeline", "st_collect" -> only(Type.GEOMETRY, given, Type.GEOMETRY);
+      case RasterStatistics.AGGREGATE -> only(Type.DOUBLE_ARRAY, given, Type.RECORD);
       case "st_extent" -> only(Type.GEOMETRY, given, Type.BOX2D);
       default -> null;
     };
@@ -179,7 +185,8 @@ public record AggregateSignature(List<Type> parameters, Type result) {
 
   private static AggregateSignature extreme(Type type) {
     return switch (type) {
-      case BOOLEAN, BYTEA, BOX2D, JSON, JSONB, XML, UUID, RECORD, GEOMETRY, GEOGRAPHY -> null;
+      case BOOLEAN, BYTEA, BOX2D, JSON, JSONB, XML, UUID, RECORD, GEOMETRY, GEOGRAPHY, RASTER ->
+          null;
       case REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> of(Type.OID, Type.OID);
       default -> of(type, type);
     };

@@ -4,22 +4,33 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 
 /**
  * Each row of a stored table that passes the filter, once, in the task that holds its home key.
- * Columns are positions in the table, or {@link #ROW_ID}. The filter reads the scan's output.
+ * Columns are positions in the table, {@link #ROW_ID} or {@link #HULL}. The filter reads the scan's
+ * output.
  */
 public record Scan(long table, String name, List<Integer> columns, List<Type> types, Expr filter)
     implements Plan {
   /** The hidden bigint column that identifies a row for as long as it exists. */
   public static final int ROW_ID = -1;
 
+  /** The hidden geometry column with the outline of the raster that places a row. */
+  public static final int HULL = -2;
+
   /** The name of a scan whose reader must learn nothing of the table but the rows that pass. */
   public static final String CONCEALED = "\0concealed";
 
   private static final Expr FALSE = new Expr.Constant(0L, Type.BOOLEAN);
+
+  /** Returns the column that a scan reads the shapes from that place a table's rows, or -1. */
+  public static int placing(List<Column> columns) {
+    int tiled = Column.tiledAmong(columns);
+    return tiled >= 0 && columns.get(tiled).type() == Type.RASTER ? HULL : tiled;
+  }
 
   /** Returns the scans of a logical plan. */
   public static Stream<Scan> allIn(Plan plan) {

@@ -134,7 +134,7 @@ public record StarJoin(
   /** A whole batch of computed shapes or arrays may not fit in memory. */
   public static boolean mayBeLarge(Expr column) {
     return column instanceof Expr.Call
-        && (column.type().isSpatial()
+        && (column.type().hasPlace()
             || column.type() == Type.BYTEA
             || column.type().element() != null);
   }

@@ -7,6 +7,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.KeptValues;
@@ -283,6 +284,11 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
     } else if (column == Scan.ROW_ID) {
       return loadRowIds();
     }
+    if (hasRasters()) {
+      DistinctRows distinct = DistinctRows.of(rows);
+      return new DictionaryVector(
+          segment.read(column, distinct.values()).flat(), distinct.positions());
+    }
     return hasShapes()
         ? loadShapes(row -> isLarge(row) ? table.whole(segment, row) : null)
         : segment.read(column, rows);
@@ -314,7 +320,7 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
   /** Each different shape is one entry, which is read only if its values are not kept. */
   @Override
   public Vector unboxed() {
-    if (!hasShapes() || isLoaded()) {
+    if (!(hasShapes() || hasRasters()) || isLoaded()) {
       return super.unboxed();
     }
     DistinctRows distinct = DistinctRows.of(rows);
@@ -371,6 +377,24 @@ public final class StoredColumn extends LazyVector implements StoredShapes, Meas
 
   private DerivedDataCache cache() {
     return table.derived(segment).cache();
+  }
+
+  private boolean hasRasters() {
+    return column >= 0 && segment.rasters(column, new int[0]) != null;
+  }
+
+  @Override
+  public Raster[] rasters() {
+    if (isLoaded() || !hasRasters()) {
+      return null;
+    }
+    DistinctRows distinct = DistinctRows.of(rows);
+    Raster[] each = segment.rasters(column, distinct.values());
+    Raster[] views = new Raster[rows.length];
+    for (int i = 0; i < views.length; i++) {
+      views[i] = distinct.positions()[i] < 0 ? null : each[distinct.positions()[i]];
+    }
+    return views;
   }
 
   private boolean hasShapes() {

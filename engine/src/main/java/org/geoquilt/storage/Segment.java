@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
@@ -99,6 +100,14 @@ public interface Segment {
    * giant whose home is not covered reads as NULL.
    */
   Vector read(int column, int[] rows);
+
+  /**
+   * Returns views of some rows' rasters, which read their pixels from the file's pages, with null
+   * for NULL. It returns null if the column cannot be read so. No row is -1.
+   */
+  default Raster[] rasters(int column, int[] rows) {
+    return null;
+  }
 
   /**
    * Returns those values of the rows that are stored in more than so many bytes, by their positions

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.StoredColumnIds;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.plan.Scan;
 
 /**
  * What a segment needs to know of its table.
@@ -50,6 +51,11 @@ public record SegmentSchema(
 
   public SegmentSchema withIds(StoredColumnIds others) {
     return new SegmentSchema(types, tiled, layer, writtenSince, others);
+  }
+
+  /** Returns the column that a scan reads the placing shapes from, or -1. */
+  public int placing() {
+    return tiled >= 0 && types.get(tiled) == Type.RASTER ? Scan.HULL : tiled;
   }
 
   /** Whether a geography decides where rows are. */

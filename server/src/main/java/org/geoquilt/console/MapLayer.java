@@ -110,7 +110,7 @@ record MapLayer(
     List<RunEvent.Heading> columns = table.columns().stream().map(JsonRows::heading).toList();
     int tiled = Column.tiledAmong(table.columns());
     Place place =
-        tiled < 0
+        tiled < 0 || !table.columns().get(tiled).type().isSpatial()
             ? null
             : hidesRows
                 ? anywhere(table.columns().get(tiled), table.geometry())

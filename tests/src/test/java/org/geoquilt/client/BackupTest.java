@@ -41,7 +41,8 @@ class BackupTest {
       CREATE TABLE points AS SELECT n, ST_MakePoint(n % 97, n / 7.0 % 80) AS geom
         FROM generate_series(1, 5000) n;
       CREATE TABLE pg_class AS SELECT 'name'::name AS a, 1::oid AS b, NULL AS c,
-        Box2D('POINT(0.1 2)'::geometry) AS d, ARRAY['POINT(1 2)'::geometry] AS e, 'x'::"char" AS f;
+        Box2D('POINT(0.1 2)'::geometry) AS d, ARRAY['POINT(1 2)'::geometry] AS e, 'x'::"char" AS f,
+        ('0100000100' || repeat('000000000000F03F', 4) || repeat('0', 40) || '0200010044000102')::raster AS g;
       CREATE TABLE ruled (a char(2) DEFAULT 'x' CHECK (a <> ''), b text GENERATED ALWAYS AS (a || '!') STORED);
       INSERT INTO ruled DEFAULT VALUES;
       CREATE VIEW seen (letter) AS SELECT b FROM ruled;

@@ -211,6 +211,16 @@ class FaithfulValuesTest extends FileCases {
         .containsExactly("{1,2}|BOX(0 1e-20,0.3333333333333333 1)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.geojson", "a.parquet"})
+  void testRasterIsNotTakenForTheShapeOfAFile(String name) throws Exception {
+    String tile = "0100000100" + "000000000000F03F".repeat(4) + "0".repeat(40) + "0200010044000102";
+    Path file =
+        workspace.export("SELECT '" + tile + "'::raster AS rast, ST_Point(1, 2, 4326) AS g", name);
+    assertThat(loaded("rast raster, g geometry", NO_HINTS, "rast, ST_AsText(g)", file))
+        .containsExactly(tile + "|POINT(1 2)");
+  }
+
   @Test
   void testLoneColumnWithoutATabIsNotCutAtItsDecimalCommas() throws Exception {
     assertRefused(null, "Area, ha\n12,5\n3,25\n", "sep=");

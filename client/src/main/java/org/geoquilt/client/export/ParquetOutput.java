@@ -126,7 +126,7 @@ final class ParquetOutput implements BlockWriter {
             .setCreated_by("geoquilt")
             .setColumn_orders(
                 Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
-    int primary = Column.tiledAmong(columns);
+    int primary = Column.drawnAmong(columns);
     if (primary >= 0) {
       footer.addToKey_value_metadata(new KeyValue("geo").setValue(geo(columns.get(primary))));
     }

@@ -43,7 +43,7 @@ final class ColumnNaming {
 
   /** The table's geometry takes no field. */
   ColumnNaming(TargetColumns columns) {
-    int tiled = Column.tiledAmong(columns.all());
+    int tiled = Column.drawnAmong(columns.all());
     existing =
         IntStream.range(0, columns.all().size())
             .filter(at -> at != tiled)

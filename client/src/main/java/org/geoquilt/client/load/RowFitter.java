@@ -70,7 +70,7 @@ final class RowFitter {
     defaulted = target.defaulted();
     namesInFile = Suppliers.memoize(() -> naming.nextFile().of(file.wholeHeading().fields()));
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
-    tiled = Column.tiledAmong(columns);
+    tiled = Column.drawnAmong(columns);
     for (int at = 0; at < columns.size(); at++) {
       if (at != tiled) {
         positions.put(columns.get(at).name(), at);

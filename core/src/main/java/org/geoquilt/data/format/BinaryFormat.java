@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import org.geoquilt.data.raster.RasterWkb;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Matrices;
@@ -85,6 +86,7 @@ public final class BinaryFormat {
       case TIMESTAMP, TIMESTAMPTZ -> Times.timestamp(EPOCH_DAYS, in.getLong());
       case INTERVAL -> readInterval(in);
       case BYTEA -> take(in, in.remaining());
+      case RASTER -> RasterWkb.checked(take(in, in.remaining()));
       case GEOMETRY -> Ewkb.read(in);
       case GEOGRAPHY -> Geometries.toGeography(Ewkb.read(in));
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, JSONB, XML, UNKNOWN, BOX2D -> {
@@ -114,7 +116,7 @@ public final class BinaryFormat {
       case TIMESTAMP, TIMESTAMPTZ ->
           bigEndian((Long) value - EPOCH_DAYS * Times.MICROS_PER_DAY, Long.BYTES);
       case INTERVAL -> writeInterval((Interval) value);
-      case BYTEA -> (byte[]) value;
+      case BYTEA, RASTER -> (byte[]) value;
       case GEOMETRY, GEOGRAPHY -> Ewkb.write((Geometry) value);
       case BOX2D -> TextFormat.printExactly((Box) value).getBytes(UTF_8);
       case TEXT, VARCHAR, BPCHAR, NAME, CHAR, JSON, XML, UNKNOWN ->

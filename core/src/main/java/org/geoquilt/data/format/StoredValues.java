@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.time.MonthDay;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.geoquilt.data.type.Geometries;
@@ -44,6 +45,7 @@ public final class StoredValues {
               from,
               to,
               in -> in.getLong() + BinaryFormat.EPOCH_DAYS * Times.MICROS_PER_DAY);
+      case RASTER -> from == 0 && to == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, to);
       case GEOMETRY -> BinaryFormat.whole(type, bytes, from, to, EwkbReader::readStored);
       case GEOGRAPHY -> {
         Geometry shape = (Geometry) decode(Type.GEOMETRY, bytes, from, to);

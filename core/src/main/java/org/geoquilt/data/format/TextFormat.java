@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.data.raster.RasterWkb;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.Matrices;
@@ -71,6 +72,7 @@ public final class TextFormat {
               .toList();
       case INTERVAL -> IntervalText.parse(text, from, to);
       case BYTEA -> parseBytes(text, from, to);
+      case RASTER -> RasterWkb.checked(Hex.decode(text, from, to));
       case GEOMETRY -> WktReader.read(text, from, to);
       case GEOGRAPHY -> Geometries.toGeography(WktReader.read(text, from, to));
       case BOX2D -> parseBox(text, from, to);
@@ -127,6 +129,7 @@ public final class TextFormat {
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case INTERVAL -> IntervalText.print((Interval) value);
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
+      case RASTER -> UPPER_HEX.formatHex((byte[]) value);
       case GEOMETRY, GEOGRAPHY -> UPPER_HEX.formatHex(Ewkb.write((Geometry) value));
       case BOX2D ->
           printBox((Box) value, each -> WktWriter.ordinate(each, WktWriter.DEFAULT_DECIMALS));

@@ -48,9 +48,9 @@ public record Column(
     return new Column(name, type, modifiers, notNull, isSerial, tiling, collated);
   }
 
-  /** Only a spatial column can be chosen. */
+  /** Only a column of shapes or rasters can be chosen. */
   public Column chosenForTiling(boolean chosen) {
-    return new Column(name, type, modifiers, notNull, serial, chosen && type.isSpatial(), collated);
+    return new Column(name, type, modifiers, notNull, serial, chosen && type.hasPlace(), collated);
   }
 
   /** Only text, or an array of it, can have that collation. */
@@ -85,7 +85,7 @@ public record Column(
 
   /**
    * The index of the column that decides a table's tiles, or -1: the one chosen, or else its first
-   * spatial one.
+   * of shapes or rasters.
    */
   public static int tiledAmong(List<Column> columns) {
     int first = -1;
@@ -93,8 +93,16 @@ public record Column(
       if (columns.get(i).tiling) {
         return i;
       }
-      first = first < 0 && columns.get(i).type.isSpatial() ? i : first;
+      first = first < 0 && columns.get(i).type.hasPlace() ? i : first;
     }
     return first;
+  }
+
+  /** The index of the column whose shapes a map or a file shows, or -1. */
+  public static int drawnAmong(List<Column> columns) {
+    return tiledAmong(
+        columns.stream()
+            .map(each -> each.type == Type.RASTER ? new Column(each.name, Type.BYTEA) : each)
+            .toList());
   }
 }

@@ -36,6 +36,8 @@ public enum Type {
   /** A JTS Geometry that carries its SRID. */
   GEOMETRY("geometry", Storage.OBJECT),
   GEOGRAPHY("geography", Storage.OBJECT),
+  /** A byte array, as {@code RasterWkb} has checked it. */
+  RASTER("raster", Storage.OBJECT),
   /** A {@code Box} that is not empty. */
   BOX2D("box2d", Storage.OBJECT),
   /** A String. */
@@ -252,6 +254,7 @@ public enum Type {
       case UUID_ARRAY -> 2951;
       case RECORD_ARRAY -> 2287;
       case GEOGRAPHY_ARRAY -> 16404;
+      case RASTER -> 16420;
       case H3INDEX -> 16410;
       case H3INDEX_ARRAY -> 16411;
       case REGCLASS -> 2205;
@@ -295,6 +298,11 @@ public enum Type {
       return element.array();
     }
     return isNamedOid() ? TEXT : element != null && element.isNamedOid() ? TEXT_ARRAY : this;
+  }
+
+  /** Whether a value lies somewhere, and so can place its row and give that place away. */
+  public boolean hasPlace() {
+    return isSpatial() || this == RASTER;
   }
 
   public boolean isSpatial() {

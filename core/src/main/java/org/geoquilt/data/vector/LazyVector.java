@@ -1,6 +1,7 @@
 package org.geoquilt.data.vector;
 
 import java.util.OptionalInt;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.geometry.Box;
 
 /**
@@ -57,6 +58,11 @@ public abstract non-sealed class LazyVector implements Vector {
 
   /** These shapes, if they are a segment's lines or polygons; otherwise null. */
   public StoredShapes asStoredShapes() {
+    return null;
+  }
+
+  /** Views of these rasters where they are stored, with null for NULL; otherwise null. */
+  public Raster[] rasters() {
     return null;
   }
 

@@ -20,7 +20,7 @@ public final class AdaptiveBatchSize {
     return expression instanceof Expr.Call call
         && (call.type().storage() == Type.Storage.OBJECT
             || call.arguments().stream()
-                .anyMatch(argument -> argument.type().isSpatial() || isNeededFor(argument)));
+                .anyMatch(argument -> argument.type().hasPlace() || isNeededFor(argument)));
   }
 
   /** Applies the step to that many rows, or to all that are left if they are fewer. */

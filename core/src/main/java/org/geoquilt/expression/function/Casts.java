@@ -40,6 +40,7 @@ import org.geoquilt.data.format.GeoJsonWriter;
 import org.geoquilt.data.format.Json;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Interval;
 import org.geoquilt.data.type.NamedOid;
@@ -102,6 +103,7 @@ public final class Casts {
       return Context.IMPLICIT;
     }
     if (to.isString()
+        || (from == Type.RASTER && (to == GEOMETRY || to == BYTEA))
         || ((from == OID || from.isNamedOid()) && to.isInteger())
         || (to == TIME && (from == TIMESTAMP || from == TIMESTAMPTZ || from == INTERVAL))
         || EnumSet.of(from, to).equals(EnumSet.of(JSON, JSONB))) {
@@ -173,6 +175,7 @@ public final class Casts {
       case Geometry shape -> fromShape(shape, to);
       case Interval span -> Math.floorMod(span.micros(), Times.MICROS_PER_DAY);
       case Box box -> Geometries.ofBox(box, 0);
+      case byte[] bytes when from == Type.RASTER && to == GEOMETRY -> Raster.of(bytes).hull();
       case byte[] bytes -> BinaryFormat.read(to, bytes, 0, bytes.length);
       case List<?> elements ->
           elements.stream()

@@ -148,6 +148,11 @@ public final class FunctionRegistry {
       add(result, Overload.Nature.STRICT, implementation);
     }
 
+    /** As {@link #returnsGivenNulls}, with a loop of its own. */
+    public void compilesGivenNulls(Type result, Overload.Implementation implementation) {
+      add(result, Overload.Nature.TOTAL, implementation);
+    }
+
     public void returnsGivenNulls(Type result, BoxedCall.Body body) {
       add(
           result,

@@ -62,15 +62,22 @@ final class MissingOverloads {
 
   /** For a call that no overload accepts. Fails with SQLSTATE 0A000 if one of these would. */
   static void refuse(String name, List<Type> given) {
+    if (name.startsWith("st_") && given.contains(Type.RASTER)) {
+      throw unsupported(name, given);
+    }
     for (List<Type> parameters : SIGNATURES.get(name)) {
       if (OverloadResolver.accepts(parameters, given)) {
-        throw SqlException.unsupported(
-            "the function %s(%s)"
-                .formatted(
-                    name.replace(FunctionRegistry.allOf(""), ""),
-                    parameters.stream().map(Type::sqlName).collect(joining(", "))));
+        throw unsupported(name, parameters);
       }
     }
+  }
+
+  private static SqlException unsupported(String name, List<Type> parameters) {
+    return SqlException.unsupported(
+        "the function %s(%s)"
+            .formatted(
+                name.replace(FunctionRegistry.allOf(""), ""),
+                parameters.stream().map(Type::sqlName).collect(joining(", "))));
   }
 
   private static List<Type> andDoubles(int count, Type... first) {

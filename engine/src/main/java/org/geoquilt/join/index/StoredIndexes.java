@@ -172,7 +172,7 @@ public final class StoredIndexes {
   private static BiMap<String, Segment> byFingerprint(List<SegmentFile> segments) {
     BiMap<String, Segment> strata = HashBiMap.create();
     for (SegmentFile file : segments) {
-      if (file.tiledColumn() >= 0) {
+      if (file.schema().tiled() >= 0) {
         String fingerprint = file.blocks().fingerprint().toString();
         for (int stratum = 0; stratum < file.strata().size(); stratum++) {
           strata.put(fingerprint + "_" + stratum, file.strata().get(stratum));

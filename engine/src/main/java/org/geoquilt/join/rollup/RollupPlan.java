@@ -286,7 +286,7 @@ final class RollupPlan {
   }
 
   private static boolean isLarge(Expr column) {
-    return column.type().isSpatial() || StarJoin.mayBeLarge(column);
+    return column.type().hasPlace() || StarJoin.mayBeLarge(column);
   }
 
   private boolean isOuter(List<Integer> columns) {

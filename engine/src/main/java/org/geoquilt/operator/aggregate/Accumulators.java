@@ -12,6 +12,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.raster.RasterStatistics;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Irregularities;
 import org.geoquilt.plan.AggregateCall;
@@ -116,6 +117,7 @@ public final class Accumulators {
       case "max", "bool_or" -> extreme(argument, true);
       case "any_value" -> anyValue(argument);
 
+      case RasterStatistics.AGGREGATE -> RasterTotals.accumulator();
       case "st_extent" ->
           new ObjectAccumulator(
               Type.BOX2D, Accumulators::extent, (a, b) -> ((Box) a).union((Box) b));

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.aggregate.Accumulators;
@@ -129,7 +128,7 @@ public record LocalKeyCounts(Snapshot snapshot, Uniqueness uniqueness) {
       case Scan scan ->
           table(scan.table()).geometry().shapes() == 0
               && edge.probesWith(
-                  scan.columns().indexOf(Column.tiledAmong(table(scan.table()).columns())));
+                  scan.columns().indexOf(Scan.placing(table(scan.table()).columns())));
       default -> false;
     };
   }

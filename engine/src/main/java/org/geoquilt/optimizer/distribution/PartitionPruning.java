@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
@@ -78,7 +77,7 @@ public final class PartitionPruning {
     Table table = snapshot.table(scan.table()).orElseThrow();
 
     Pruning pruning = new Pruning(table.footprint(), false);
-    int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
+    int tiled = scan.columns().indexOf(Scan.placing(table.columns()));
     boolean readAtHome = edges.stream().noneMatch(JoinEdge::atReferencePoint);
     for (JoinEdge edge : edges) {
       if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {

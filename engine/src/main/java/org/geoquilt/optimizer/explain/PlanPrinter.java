@@ -300,7 +300,10 @@ public final class PlanPrinter {
   }
 
   private String column(Scan scan, int column) {
-    String name = column < 0 ? "row_id" : table(scan).columns().get(column).name();
+    String name =
+        column == Scan.HULL
+            ? "raster_hull"
+            : column < 0 ? "row_id" : table(scan).columns().get(column).name();
     return scan.name() + "." + name;
   }
 

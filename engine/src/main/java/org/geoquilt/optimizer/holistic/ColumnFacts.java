@@ -3,7 +3,6 @@ package org.geoquilt.optimizer.holistic;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.function.spatial.TransformFunctions;
 import org.geoquilt.expression.ir.Expr;
@@ -98,7 +97,7 @@ final class ColumnFacts {
     }
     if (origin.plan instanceof Scan scan && origin.value instanceof Expr.Input(int index, _)) {
       Table table = estimates.table(scan);
-      return scan.columns().get(index) == Column.tiledAmong(table.columns())
+      return scan.columns().get(index) == Scan.placing(table.columns())
           && table.geometry().shapes() == 0
           && !table.geometry().hasEmpties();
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -140,10 +139,10 @@ final class JoinGraph {
 
   private List<Expr> addTable(Scan scan) {
     Table table = estimates.table(scan);
-    int tiled = Column.tiledAmong(table.columns());
+    int tiled = Scan.placing(table.columns());
     List<Integer> columns = new ArrayList<>(scan.columns());
     List<Type> columnTypes = new ArrayList<>(scan.types());
-    boolean spatial = tiled >= 0 && columns.contains(tiled);
+    boolean spatial = tiled != -1 && columns.contains(tiled);
     if (spatial) {
       int position = columns.indexOf(tiled);
       Collections.rotate(columns.subList(0, position + 1), 1);

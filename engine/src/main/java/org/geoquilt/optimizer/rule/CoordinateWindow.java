@@ -2,7 +2,6 @@ package org.geoquilt.optimizer.rule;
 
 import java.util.List;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
@@ -29,7 +28,7 @@ public record CoordinateWindow(CardinalityEstimator estimates) {
 
   private Plan rewrite(Scan scan) {
     Table table = estimates.table(scan);
-    int tiled = scan.columns().indexOf(Column.tiledAmong(table.columns()));
+    int tiled = scan.columns().indexOf(Scan.placing(table.columns()));
     if (tiled < 0) {
       return scan;
     }

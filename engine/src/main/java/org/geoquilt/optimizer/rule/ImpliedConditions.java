@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
@@ -364,7 +363,7 @@ public record ImpliedConditions(CardinalityEstimator estimates) {
     return switch (plan) {
       case Scan scan ->
           Optional.of(estimates.table(scan))
-              .filter(table -> scan.columns().get(column) == Column.tiledAmong(table.columns()))
+              .filter(table -> scan.columns().get(column) == Scan.placing(table.columns()))
               .map(Table::geometry);
       case Filter filter -> summary(filter.input(), shape);
       case Project project -> summary(project.input(), project.expressions().get(column));

@@ -105,10 +105,11 @@ record SridEstimator(CardinalityEstimator estimates) {
 
   private Set<Integer> stored(Scan scan, int position) {
     Table table = estimates.table(scan);
-    if (position == Scan.ROW_ID || !holdsShapes(table.columns().get(position).type())) {
-      return Set.of();
-    } else if (position == Column.tiledAmong(table.columns())) {
+    if (position == Scan.HULL
+        || (position >= 0 && position == Column.tiledAmong(table.columns()))) {
       return table.geometry().srids();
+    } else if (position == Scan.ROW_ID || !holdsShapes(table.columns().get(position).type())) {
+      return Set.of();
     }
     return TypeModifierText.parse(table.columns().get(position))
                 instanceof TypeModifiers.Shape shape
@@ -164,7 +165,7 @@ record SridEstimator(CardinalityEstimator estimates) {
   }
 
   private static boolean holdsShapes(Type type) {
-    return type.isSpatial() || (type.element() != null && type.element().isSpatial());
+    return type.hasPlace() || (type.element() != null && type.element().isSpatial());
   }
 
   private static Set<Integer> union(Stream<Set<Integer>> sets) {

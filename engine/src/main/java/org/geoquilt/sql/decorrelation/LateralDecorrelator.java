@@ -75,7 +75,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
         && values.stream()
             .filter(Expr.Call.class::isInstance)
             .flatMap(ExpressionExtractor::parts)
-            .noneMatch(part -> part.type().isSpatial());
+            .noneMatch(part -> part.type().hasPlace());
   }
 
   private static boolean hasOneRow(Plan plan) {
@@ -185,7 +185,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
   private boolean readsShape(Plan inner) {
     return Determinism.isDeterministic(inner)
         && Correlation.readBy(inner).stream()
-            .anyMatch(value -> correlation.values().get(value).type().isSpatial());
+            .anyMatch(value -> correlation.values().get(value).type().hasPlace());
   }
 
   /** Computes the window for each outer row, which it tells from the others by a key. */

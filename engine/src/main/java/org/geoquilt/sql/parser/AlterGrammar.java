@@ -106,7 +106,12 @@ final class AlterGrammar {
   static boolean atPostgisProcedure(Tokens tokens) {
     Token name = tokens.peek(tokens.peek(1).is("public") ? 3 : 1);
     return tokens.at("select")
-        && Stream.of("addgeometrycolumn", "updategeometrysrid", "dropgeometrytable")
+        && Stream.of(
+                "addgeometrycolumn",
+                "updategeometrysrid",
+                "dropgeometrytable",
+                "addrasterconstraints",
+                "addoverviewconstraints")
             .anyMatch(name::is);
   }
 
@@ -116,6 +121,8 @@ final class AlterGrammar {
     String function = tokens.dottedName().getLast();
     if (function.equals("dropgeometrytable")) {
       return dropGeometryTable(function, tokens);
+    } else if (function.endsWith("constraints")) {
+      return rasterConstraints(function, tokens);
     }
     List<String> given = new ArrayList<>(tokens.bracketed(() -> tokens.list(tokens::setting)));
     given.removeIf(argument -> argument.equals("true"));
@@ -138,6 +145,28 @@ final class AlterGrammar {
             : place + " changed to " + srid;
     return new Statement.AlterTable(
         "SELECT 1", table, false, List.of(change), new Statement.Answer(function, answer));
+  }
+
+  /**
+   * A script of raster2pgsql must get past these calls. They add no constraint, and so answer
+   * false. Their names come first: those of one column or of two, each perhaps with a schema.
+   */
+  private static Statement rasterConstraints(String function, Tokens tokens) {
+    List<String> names =
+        tokens.bracketed(() -> tokens.list(tokens::setting)).stream()
+            .takeWhile(argument -> !argument.matches("true|false|[0-9]+"))
+            .toList();
+    if (names.size() < 2) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, function + " needs more arguments");
+    }
+    boolean hasSchema = names.size() % 3 == 0;
+    String schema = hasSchema && !names.getFirst().isEmpty() ? names.getFirst() : null;
+    return new Statement.AlterTable(
+        "SELECT 1",
+        new TableName(schema, names.get(hasSchema ? 1 : 0)),
+        false,
+        List.of(editor -> editor.column(names.get(hasSchema ? 2 : 1))),
+        new Statement.Answer(function, "f"));
   }
 
   /** QGIS calls it with a FROM clause that has a row if the table exists. */

@@ -7,8 +7,10 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.data.format.Keywords;
+import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.expression.function.raster.RasterStatistics;
 import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Token.Kind;
@@ -190,6 +192,11 @@ public final class CallGrammar {
     if (OF_ALL_VALUES.contains(name) && argumentCount > 0) {
       return ofAllValues(call, operands);
     }
+    if (name.equals(RasterStatistics.AGGREGATE)) {
+      return ofTotals(call, operands);
+    } else if (name.equals("st_valuecount") && countsOneValue(operands)) {
+      return nodes.function(RasterStatistics.COUNT_OF_VALUE, operands);
+    }
     if (name.startsWith("percentile_")
         && argumentCount == 2
         && new CallMeaning.Function("array").equals(OpaqueOperator.meaningOf(operands.get(1)))
@@ -212,6 +219,37 @@ public final class CallGrammar {
             new Aggregation("array_agg", 1, call.distinct(), call.filtered(), call.order()),
             collected));
     return nodes.function(call.name(), arguments);
+  }
+
+  /** Each tile is summed where it lies, and only its totals are aggregated. */
+  private SqlNode ofTotals(Aggregation call, List<SqlNode> operands) {
+    if (call.distinct()) {
+      throw SqlException.unsupported("DISTINCT in " + call.name());
+    }
+    List<SqlNode> given = operands.subList(0, call.argumentCount());
+    List<SqlNode> others = new ArrayList<>(operands.subList(given.size(), operands.size()));
+    others.addFirst(nodes.function(RasterStatistics.TOTALS, given));
+    return applied(new Aggregation(call.name(), 1, false, call.filtered(), call.order()), others);
+  }
+
+  /**
+   * ST_ValueCount returns no set if a number stands where its array of values would, after any band
+   * and truth value. Types are not yet known here, so that number has to be written out.
+   */
+  private static boolean countsOneValue(List<SqlNode> operands) {
+    List<Type> types =
+        operands.stream()
+            .skip(1)
+            .map(
+                each ->
+                    OpaqueOperator.meaningOf(each) instanceof CallMeaning.Literal it
+                        ? it.value().type()
+                        : Type.RECORD)
+            .toList();
+    int sought = types.isEmpty() || types.getFirst() != Type.INTEGER ? 0 : 1;
+    sought = types.size() > 2 && types.get(1) == Type.BOOLEAN ? 2 : sought;
+    return sought < types.size()
+        && (types.get(sought).isInteger() || types.get(sought) == Type.NUMERIC);
   }
 
   /** Of no values there is no array. */

@@ -232,7 +232,7 @@ final class DdlGrammar {
 
   private static String builtInExtension(Tokens tokens) {
     String name = tokens.name();
-    if (!List.of("postgis", "h3", "h3_postgis").contains(name)) {
+    if (!List.of("postgis", "postgis_raster", "h3", "h3_postgis").contains(name)) {
       throw SqlException.unsupported("the extension \"" + name + "\"");
     }
     return name;

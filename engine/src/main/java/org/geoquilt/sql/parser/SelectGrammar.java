@@ -3,6 +3,7 @@ package org.geoquilt.sql.parser;
 import static org.geoquilt.sql.tree.NodeFactory.NOWHERE;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -54,13 +55,15 @@ final class SelectGrammar {
             : List.of();
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     int listStart = nodes.parameters().count();
-    List<SqlNode> items = items();
+    List<Supplier<List<SqlNode>>> items = items();
     int listEnd = nodes.parameters().count();
     if (items.isEmpty() && (distinct || !distinctOn.isEmpty())) {
       throw tokens.unexpected();
     }
 
-    SqlSelect select = NodeFactory.select(items, tokens.accept("from") ? relations.from() : null);
+    SqlNode from = tokens.accept("from") ? relations.from() : null;
+    SqlSelect select =
+        NodeFactory.select(items.stream().flatMap(item -> item.get().stream()).toList(), from);
     nodes.parameters().postpone(listStart, listEnd);
     if (distinct) {
       select.setOperand(0, NodeFactory.list(List.of(SqlSelectKeyword.DISTINCT.symbol(NOWHERE))));
@@ -79,28 +82,23 @@ final class SelectGrammar {
     return nodes.call(new CallMeaning.DistinctOn(), List.of(queries.expression()));
   }
 
-  private List<SqlNode> items() {
-    return tokens.atEnd() || tokens.atAny(AFTER_THE_LIST)
-        ? List.of()
-        : tokens.list(this::item).stream().flatMap(List::stream).toList();
+  /** The fields of a column's record are known only once FROM has been read. */
+  private List<Supplier<List<SqlNode>>> items() {
+    return tokens.atEnd() || tokens.atAny(AFTER_THE_LIST) ? List.of() : tokens.list(this::item);
   }
 
-  private List<SqlNode> item() {
+  private Supplier<List<SqlNode>> item() {
     if (tokens.accept("*")) {
       nodes.noteAllColumns();
-      return List.of(SqlIdentifier.star(NOWHERE));
+      return () -> List.of(SqlIdentifier.star(NOWHERE));
     }
     int start = tokens.position();
     SqlNode value = queries.expression();
     if (value instanceof SqlIdentifier columns && columns.isStar()) {
-      return List.of(value);
+      return () -> List.of(value);
     }
     if (tokens.accept(".", "*")) {
-      List<SqlNode> fields = nodes.fields(nodes.headingOf(value), value);
-      if (fields.isEmpty()) {
-        throw SqlException.unsupported("expanding anything but a function's record with .*");
-      }
-      return fields;
+      return () -> fields(value);
     }
     Token next = tokens.peek();
     boolean labelled =
@@ -111,7 +109,21 @@ final class SelectGrammar {
     if (!labelled) {
       nodes.mentions().noteHeading(start, tokens.position(), heading);
     }
-    return List.of(NodeFactory.as(value, heading));
+    return () -> {
+      nodes.noteColumn(heading, value);
+      return List.of(NodeFactory.as(value, heading));
+    };
+  }
+
+  private List<SqlNode> fields(SqlNode record) {
+    List<SqlNode> fields =
+        record instanceof SqlIdentifier column
+            ? nodes.fieldsOfColumn(column)
+            : nodes.fields(nodes.headingOf(record), record);
+    if (fields.isEmpty()) {
+      throw SqlException.unsupported("expanding anything but a function's record with .*");
+    }
+    return fields;
   }
 
   private SqlNode group() {

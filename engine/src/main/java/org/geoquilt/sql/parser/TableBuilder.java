@@ -228,7 +228,7 @@ public final class TableBuilder implements TableDefinitionEditor {
   @Override
   public void tileBy(String column) {
     int chosen = position(column);
-    if (!columns.get(chosen).type().isSpatial()) {
+    if (!columns.get(chosen).type().hasPlace()) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \"" + column + "\" is neither geometry nor geography");

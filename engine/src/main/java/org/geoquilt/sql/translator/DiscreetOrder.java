@@ -27,7 +27,7 @@ final class DiscreetOrder {
     List<Type> types = rows.plan().types();
     for (int at = promisedKeys(query, bindings); at < order.size(); at++) {
       int column = order.get(at).column();
-      if (types.get(column).isSpatial()
+      if (types.get(column).hasPlace()
           || (column >= rows.width() && !types.get(column).isInteger())) {
         return PlanBuilder.concat(order.subList(0, at), SortKey.ascending(shownColumns(rows)));
       }
@@ -52,7 +52,7 @@ final class DiscreetOrder {
   private static List<Integer> shownColumns(OrderedPlan rows) {
     return PlanBuilder.positions(0, rows.width()).stream()
         .filter(column -> !callsSequence(rows.plan(), column))
-        .sorted(Comparator.comparing(column -> rows.plan().types().get(column).isSpatial()))
+        .sorted(Comparator.comparing(column -> rows.plan().types().get(column).hasPlace()))
         .toList();
   }
 

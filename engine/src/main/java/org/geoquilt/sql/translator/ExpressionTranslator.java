@@ -12,6 +12,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.RasterCalls;
 import org.geoquilt.expression.ZeroBasedArrays;
 import org.geoquilt.expression.eval.Let;
 import org.geoquilt.expression.function.RecordFields;
@@ -220,7 +221,7 @@ record ExpressionTranslator(
     if (OpaqueCalls.count(node, SetFunctionTranslator::isOne) > 0) {
       throw SqlException.unsupported("a set-returning function in " + clause);
     }
-    return asCondition(translate(node), clause);
+    return RasterCalls.searchable(asCondition(translate(node), clause));
   }
 
   static Expr asCondition(Expr value, String clause) {
@@ -280,6 +281,11 @@ record ExpressionTranslator(
             : comparable(name, translate(operands));
     if (SetFunctionTranslator.isOne(new CallMeaning.Function(name))) {
       throw SqlException.unsupported("a set-returning function in this place");
+    }
+    if (RecordFields.dependsOnFunction(name)) {
+      return call(
+          RecordFields.accessor(name, RecordOrigin.of(row.plan(), arguments.getFirst())),
+          arguments);
     }
     return bindings()
         .call(name, arguments)

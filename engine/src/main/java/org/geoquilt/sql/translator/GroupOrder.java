@@ -75,7 +75,7 @@ record GroupOrder(OrderedPlan rows, List<Integer> keys) {
     return IntStream.range(0, types.size())
         .mapToObj(
             column ->
-                types.get(column).isSpatial()
+                types.get(column).hasPlace()
                     || sources(plan, column, types.size(), read.size()).anyMatch(read::get))
         .toList();
   }

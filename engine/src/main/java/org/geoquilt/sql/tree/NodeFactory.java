@@ -36,6 +36,7 @@ public final class NodeFactory {
   /** Our errors do not say where in the text they are, so no node has a position. */
   public static final SqlParserPos NOWHERE = SqlParserPos.ZERO;
 
+  private final Map<String, List<String>> recordColumns = new HashMap<>();
   private final Map<CallMeaning, SqlOperator> operators = new HashMap<>();
   private final IdentityHashMap<SqlNode, ColumnLabel> headings = new IdentityHashMap<>();
   private final Set<TableName> tables = new LinkedHashSet<>();
@@ -138,6 +139,24 @@ public final class NodeFactory {
   public List<SqlNode> fields(String function, SqlNode record) {
     return RecordFields.fieldsOf(function).stream()
         .map(name -> as(field(record, name), name))
+        .toList();
+  }
+
+  /** Notes a column's name, by which {@link #fieldsOfColumn} knows a function's record. */
+  public void noteColumn(String name, SqlNode value) {
+    List<String> fields = RecordFields.fieldsOf(headingOf(value));
+    if (fields.isEmpty() && value instanceof SqlIdentifier other) {
+      fields = recordColumns.getOrDefault(other.names.getLast(), fields);
+    }
+    if (!fields.isEmpty()) {
+      recordColumns.merge(name, fields, (some, others) -> some.equals(others) ? some : List.of());
+    }
+  }
+
+  /** Each field of a column, if the statement so far gives its name to one kind of record only. */
+  public List<SqlNode> fieldsOfColumn(SqlIdentifier column) {
+    return recordColumns.getOrDefault(column.names.getLast(), List.of()).stream()
+        .map(name -> as(field(column, name), name))
         .toList();
   }
 

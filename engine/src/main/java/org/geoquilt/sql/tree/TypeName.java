@@ -56,6 +56,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           entry("bytea", Type.BYTEA),
           entry("geometry", Type.GEOMETRY),
           entry("geography", Type.GEOGRAPHY),
+          entry("raster", Type.RASTER),
           entry("box2d", Type.BOX2D),
           entry("json", Type.JSON),
           entry("jsonb", Type.JSONB),
@@ -81,7 +82,7 @@ public record TypeName(String name, List<String> modifiers, boolean array) {
           int4range int8range numrange tsrange tstzrange daterange int4multirange int8multirange
           nummultirange tsmultirange tstzmultirange datemultirange tsvector tsquery jsonpath refcursor
           record unknown void cstring aclitem cid tid xid xid8 oidvector pg_lsn pg_snapshot
-          txid_snapshot raster spheroid"""
+          txid_snapshot spheroid summarystats"""
               .split("\\s", -1));
 
   public static TypeName parse(Tokens tokens) {

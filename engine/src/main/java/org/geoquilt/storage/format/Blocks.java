@@ -288,12 +288,17 @@ public final class Blocks {
   byte[] bytes(long from, long to) {
     HeapGuard.require(to - from);
     byte[] bytes = new byte[Math.toIntExact(to - from)];
+    copy(from, bytes, bytes.length);
+    return bytes;
+  }
+
+  /** Copies so many bytes to the start of an array. */
+  void copy(long from, byte[] into, int length) {
     copy(
         from,
         1,
-        bytes.length,
-        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, bytes, at, n));
-    return bytes;
+        length,
+        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, into, at, n));
   }
 
   private Page load(int block) {

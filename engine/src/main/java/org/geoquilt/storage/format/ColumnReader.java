@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.StoredValues;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
@@ -49,6 +50,17 @@ final class ColumnReader {
       case OBJECT ->
           objects.ids() == null ? readObjects(selection, isNull) : readIds(selection, isNull);
     };
+  }
+
+  /** See {@code Segment.rasters}. */
+  Raster[] rasters(int[] rows) {
+    if (type != Type.RASTER) {
+      return null;
+    }
+    Raster[] views = new Raster[rows.length];
+    Arrays.setAll(
+        views, i -> nulls.get(rows[i]) != 0 ? null : new Raster(objects.inPlace(rows[i])));
+    return views;
   }
 
   /** See {@code Segment.longValues}. */

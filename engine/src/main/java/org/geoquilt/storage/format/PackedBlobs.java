@@ -4,6 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.geoquilt.data.raster.RasterBytes;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.storage.buffer.Page;
@@ -83,6 +85,25 @@ final class PackedBlobs implements Blobs {
   /** A row's bytes, as an array of the caller's own. */
   byte[] copy(int row) {
     return entry(entryOf(row));
+  }
+
+  /** A row's bytes, of which only the ranges that are asked for are read. */
+  RasterBytes inPlace(int row) {
+    int entry = entryOf(row);
+    long start = start(entry);
+    int size = Math.toIntExact(end(entry, start) - start);
+    return new RasterBytes() {
+      @Override
+      public int size() {
+        return size;
+      }
+
+      @Override
+      public void read(int from, byte[] into, int length) {
+        Objects.checkFromToIndex(from, from + length, size);
+        blocks.copy(start + from, into, length);
+      }
+    };
   }
 
   /** Takes an entry's bytes where they lie, perhaps more than once. False stops the visit. */

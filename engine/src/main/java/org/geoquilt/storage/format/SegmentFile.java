@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.geoquilt.data.format.Ewkb;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.HeapSize;
@@ -57,6 +58,7 @@ public final class SegmentFile implements Segment {
   private final Blocks blocks;
   private final SegmentDescriptor descriptor;
   private final SegmentSchema schema;
+  private final int placing;
   private final int storedColumns;
   private final PackedNumbers[] numbers;
   private final PackedBlobs[] blobs;
@@ -117,6 +119,7 @@ public final class SegmentFile implements Segment {
     schema =
         new SegmentSchema(
             types, stored.tiled(), stored.layer(), stored.writtenSince(), stored.ids());
+    placing = schema.placing();
     numbers = allNumbers.toArray(PackedNumbers[]::new);
     blobs = allBlobs.toArray(PackedBlobs[]::new);
     runKeys = new PackedNumbers(blocks, descriptor.runKeys(), descriptor.runs());
@@ -244,7 +247,7 @@ public final class SegmentFile implements Segment {
 
   @Override
   public int tiledColumn() {
-    return schema().tiled();
+    return placing;
   }
 
   @Override
@@ -331,7 +334,7 @@ public final class SegmentFile implements Segment {
 
   @Override
   public Vector read(int column, int[] rows) {
-    if (column != schema().tiled()) {
+    if (column != placing) {
       return columnAt(column).read(rows);
     }
     Object[] geometries = new Object[rows.length];
@@ -361,14 +364,19 @@ public final class SegmentFile implements Segment {
 
   @Override
   public Map<Integer, UnreadValue> longValues(int column, int[] rows, long bytes) {
-    return column == schema().tiled()
+    return column == placing
         ? blobs[SHAPE].longValues(Type.GEOMETRY, rows, bytes)
         : columnAt(column).longValues(rows, bytes);
   }
 
   @Override
+  public Raster[] rasters(int column, int[] rows) {
+    return column == placing ? null : columnAt(column).rasters(rows);
+  }
+
+  @Override
   public boolean mayHavePlainPoints(int column) {
-    return column != schema().tiled()
+    return column != placing
         && schema().types().get(column).isSpatial()
         && blobs[SegmentFields.objects(column)].ids() == null
         && blobs[SegmentFields.objects(column)].bytes() <= (long) PlainPoints.BYTES * rows();
@@ -443,7 +451,7 @@ public final class SegmentFile implements Segment {
 
   @Override
   public long meanBytes(int column) {
-    return column == schema().tiled() ? 0 : columnAt(column).heldBytes() / Math.max(1, rows());
+    return column == placing ? 0 : columnAt(column).heldBytes() / Math.max(1, rows());
   }
 
   @Override

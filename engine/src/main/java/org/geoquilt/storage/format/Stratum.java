@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.UnreadValue;
 import org.geoquilt.data.vector.Vector;
@@ -256,6 +257,11 @@ final class Stratum implements Segment {
   @Override
   public Map<Integer, UnreadValue> longValues(int column, int[] rows, long bytes) {
     return file.longValues(column, rows, bytes);
+  }
+
+  @Override
+  public Raster[] rasters(int column, int[] rows) {
+    return file.rasters(column, rows);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.PointColumn;
@@ -112,7 +113,7 @@ public final class PartSorter implements AutoCloseable {
   private void appendGeometries(Vector geometries, long[] rowIds) {
     boolean onGlobe = schema.isOnGlobe();
     Geometry[] shapes = new Geometry[rowIds.length];
-    Arrays.setAll(shapes, row -> geometries == null ? null : (Geometry) geometries.get(row));
+    Arrays.setAll(shapes, row -> shapeAt(geometries, row));
     Presence[] presences = new Presence[rowIds.length];
     byte[][] stored = new byte[rowIds.length][];
     int slice = Math.ceilDiv(rowIds.length, SLICES);
@@ -154,12 +155,18 @@ public final class PartSorter implements AutoCloseable {
     Vector shapes = tiled < 0 ? null : rows.column(tiled).flat();
     KeyRanges inAllSlices = keys.inAllSlices();
     for (int row = 0; row < rows.size(); row++) {
-      Geometry shape = shapes == null ? null : (Geometry) shapes.get(row);
+      Geometry shape = shapeAt(shapes, row);
       if (FootprintBuilder.addsAny(presence(shape, 0, table.isOnGlobe()), inAllSlices)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns the shape that places a row, if its table has a tiled column. */
+  private static Geometry shapeAt(Vector tiled, int row) {
+    Object value = tiled == null ? null : tiled.get(row);
+    return value instanceof byte[] raster ? Raster.of(raster).hull() : (Geometry) value;
   }
 
   private static Presence presence(Geometry shape, long rowId, boolean onGlobe) {
@@ -189,7 +196,7 @@ public final class PartSorter implements AutoCloseable {
       return;
     }
     for (int row = 0; row < batch.size(); row++) {
-      Geometry geometry = tiled == null ? null : (Geometry) tiled.get(row);
+      Geometry geometry = shapeAt(tiled, row);
       Presence presence = withoutEdges(presence(geometry, rowIds[row], onGlobe));
       buffer.addRow(rowIds[row], presence, null);
       facts.addTombstone(presence);

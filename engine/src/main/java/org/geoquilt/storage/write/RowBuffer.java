@@ -148,7 +148,7 @@ final class RowBuffer {
   /** Gives the rows that were last started their other columns. */
   void addColumns(Batch batch) {
     for (int column = 0; column < schema.types().size(); column++) {
-      if (column == schema.tiled()) {
+      if (column == schema.placing()) {
         continue;
       }
       boolean spatial = schema.types().get(column).isSpatial() && batch.size() > 0;

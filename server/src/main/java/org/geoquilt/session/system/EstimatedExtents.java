@@ -10,6 +10,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.metadata.Oids;
+import org.geoquilt.plan.Scan;
 
 /**
  * {@code ST_EstimatedExtent}, from the box that the catalog keeps of each table's tiled column. As
@@ -42,7 +43,7 @@ record EstimatedExtents(SystemCatalog database) {
   /** The box also holds the rows that were deleted or moved, of which only the owner may learn. */
   private boolean mayShow(Table table) {
     Authority reader = database.authority();
-    return Column.tiledAmong(table.columns()) >= 0
+    return Scan.placing(table.columns()) >= 0
         && table.rows() > 0
         && !table.geometry().extent().isEmpty()
         && reader.canReadAll(table, database.namespace().schemaOf(table))

@@ -23,6 +23,7 @@ record PostgisViews(SystemCatalog database) {
   static final String VERSION = "3.3.0";
 
   static final long EXTENSION_OID = 16_399;
+  private static final long RASTER_EXTENSION_OID = 16_398;
   private static final String LIST_OF_SYSTEMS = "spatial_ref_sys";
 
   private static final Supplier<List<Object[]>> SYSTEMS =
@@ -41,7 +42,7 @@ record PostgisViews(SystemCatalog database) {
             oid oid, extname name, extowner oid=10, extnamespace oid=2200, extrelocatable bool=f,
             extversion text, extconfig _oid, extcondition _text
             """,
-            () -> Stream.<Object[]>of(extension())));
+            this::extensions));
   }
 
   private static SystemView systems(String schema, String name) {
@@ -54,6 +55,13 @@ record PostgisViews(SystemCatalog database) {
 
   static boolean isListOfSystems(PgRelation relation) {
     return relation.isIn(TableName.PUBLIC) && relation.name().equals(LIST_OF_SYSTEMS);
+  }
+
+  /** A dump creates the extension of rasters only if a column needs it. */
+  private Stream<Object[]> extensions() {
+    return database.storedAttributes().anyMatch(each -> each.column().type() == Type.RASTER)
+        ? Stream.of(extension(), row(RASTER_EXTENSION_OID, "postgis_raster", VERSION, null, null))
+        : Stream.<Object[]>of(extension());
   }
 
   /** As from PostGIS, a dump takes only those rows of {@code spatial_ref_sys} that users added. */

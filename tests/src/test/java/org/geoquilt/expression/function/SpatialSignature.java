@@ -10,6 +10,11 @@ import org.geoquilt.expression.BuiltinFunctions;
 public record SpatialSignature(String name, List<Type> parameters) {
   /** Read from the library itself, so that no function can be left out. */
   public static List<SpatialSignature> all() {
+    return of(false);
+  }
+
+  /** Returns those that take or give a raster, or else all the others. */
+  public static List<SpatialSignature> of(boolean rasters) {
     List<SpatialSignature> all = new ArrayList<>();
     BuiltinFunctions.REGISTRY.forEach(
         (name, overload) -> {
@@ -17,7 +22,10 @@ public record SpatialSignature(String name, List<Type> parameters) {
               !overload.parameters().isEmpty()
                   && overload.parameters().stream().allMatch(Type::isSpatial);
           // The planner's own functions have an underscore, and no client knows them.
-          if (name.startsWith("st_") || (onShapes && !name.contains("_"))) {
+          if ((name.startsWith("st_") || (onShapes && !name.contains("_")))
+              && rasters
+                  == (overload.result() == Type.RASTER
+                      || overload.parameters().contains(Type.RASTER))) {
             all.add(new SpatialSignature(name, overload.parameters()));
           }
         });
