@@ -28,6 +28,7 @@ class NamespaceBackupTest extends RestoreFixture {
             + " CREATE INDEX \"odd name\" ON t (lower(\"B\") DESC NULLS LAST, (a + -1)) INCLUDE (g)"
             + " WHERE a = ANY (ARRAY[1, 2]) AND \"B\" <> 'it''s'; ALTER TABLE t RENAME a TO \"select\"",
         "CREATE MATERIALIZED VIEW m AS SELECT 1 AS n; CREATE INDEX ON m (n)",
+        "CREATE MATERIALIZED VIEW m AS SELECT 1 AS n, ST_MakeLine(ST_Point(1, 2)) AS track; CREATE UNIQUE INDEX ON m (n)",
         "CREATE TABLE pg_class AS SELECT 1 AS n; CREATE INDEX ON public.pg_class (n);"
             + " COMMENT ON TABLE public.pg_class IS 'x'"
       })
@@ -87,6 +88,22 @@ class NamespaceBackupTest extends RestoreFixture {
     trip.run(backup);
     assertThat(sql.run("SELECT *, s.total() FROM s.v")).containsExactly("1|8928308280fffff|2");
     assertThat(sql.run(definitions)).hasSize(7).isEqualTo(before);
+  }
+
+  @Test
+  void testFunctionComesBackWithItsCommentAndDefaults() throws Exception {
+    sql.run(
+        "CREATE FUNCTION f(a int, b text DEFAULT 'x') RETURNS text RETURN a || b; COMMENT ON FUNCTION f IS 'saved'");
+    String query = "SELECT f(1), obj_description('f'::regproc::oid, 'pg_proc')";
+    trip.run(backup);
+    assertThat(sql.run(query)).containsExactly("1x|saved");
+
+    sql.run("COMMENT ON FUNCTION f IS 'later'");
+    try (Connection connection = cluster.connect()) {
+      new Restore(connection, backup).run();
+    }
+    assertThat(sql.run(query)).containsExactly("1x|later");
+    sql.run("DROP FUNCTION f");
   }
 
   @Test

@@ -42,8 +42,12 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
           + " SET geoquilt.as_of = ''; SET search_path = public;"
           + " SET idle_session_timeout = 0; SET lock_timeout = 0; SET client_min_messages = notice";
 
+  /** A function may be left out or exist already, so its comment comes as late as its rights do. */
+  private static final String FUNCTION_COMMENT = "function comment";
+
   /** The kinds of definitions that need all the users to exist. */
-  private static final Set<String> RIGHTS = Set.of("schema rights", "rights", "broken policy");
+  private static final Set<String> RIGHTS =
+      Set.of("schema rights", "rights", "broken policy", FUNCTION_COMMENT);
 
   private static final Pattern COLUMN = Pattern.compile("\\G(\"(?:[^\"]|\"\")++\")(?:, )?");
 
@@ -239,7 +243,10 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
                 Stream.concat(
                         manifest.definitions().stream(),
                         OwnerlessBackup.of(manifest).owners().stream())
-                    .filter(each -> each.kind().equals("rights") || each.isPolicy())
+                    .filter(
+                        each ->
+                            Set.of("rights", FUNCTION_COMMENT).contains(each.kind())
+                                || each.isPolicy())
                     .filter(each -> made.contains(each.name())))
             .toList();
     List<String> remarks = new DefinitionRunner(connection).runSkippingInvalid(rights);

@@ -73,6 +73,7 @@ public record RestoreSelection(Optional<String> snapshot, List<String> tables) {
                   "index",
                   "counter",
                   "function",
+                  "function comment",
                   "rights",
                   "broken policy" ->
                   relations.contains(each.name());

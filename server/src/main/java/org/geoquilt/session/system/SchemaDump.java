@@ -138,7 +138,12 @@ public record SchemaDump(
           "COMMENT ON FUNCTION %s IS %s"
               .formatted(function.sqlSignature(namespace), Quoting.literal(function.comment()));
       rows.add(
-          row(rows.size(), "comment", dumpedName(function, namespace).listed(), comment, null));
+          row(
+              rows.size(),
+              "function comment",
+              dumpedName(function, namespace).listed(),
+              comment,
+              null));
     }
   }
 
