@@ -91,6 +91,8 @@ public enum SqlState {
   CONFIGURATION_LIMIT_EXCEEDED("53400"),
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
+  /** A gateway then computes the result in smaller runs, so no client sees this. */
+  ROW_BUDGET_EXCEEDED("54G01"),
   NOT_IN_PREREQUISITE_STATE("55000"),
   OBJECT_IN_USE("55006"),
   LOCK_NOT_AVAILABLE("55P03"),

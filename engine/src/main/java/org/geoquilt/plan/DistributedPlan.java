@@ -10,6 +10,7 @@ public sealed interface DistributedPlan extends Plan
         CopyOutput,
         FewRows,
         Rank,
+        RowBudget,
         TableWrite,
         FinalAggregate,
         Gather,

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.factory;
 
+import org.geoquilt.plan.RowBudget;
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -128,6 +129,7 @@ public final class OperatorFactory {
           new CopyEncoder(
               open(copy.input()), copy.options(), copy.columns(), ZoneId.of(copy.zone()));
       case FewRows few -> new FewRowsOperator(few, open(few.input()), context);
+      case RowBudget budget -> LimitOperator.within(budget, open(budget.input()));
       case TableWrite write -> TableWriter.open(write, open(write.input()), context);
       case IntermediateAggregate merge ->
           new PartialAggregation(merge, open(merge.input()), context.memory());

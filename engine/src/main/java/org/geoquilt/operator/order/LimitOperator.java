@@ -1,5 +1,6 @@
 package org.geoquilt.operator.order;
 
+import org.geoquilt.plan.RowBudget;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 
@@ -13,6 +14,17 @@ public final class LimitOperator implements BatchSource {
     this.input = input;
     this.toSkip = offset;
     this.wanted = count;
+  }
+
+  /** Returns all the input's rows, and fails once they exceed the budget. */
+  public static BatchSource within(RowBudget budget, BatchSource input) {
+    long[] made = {0};
+    return input.map(
+        batch -> {
+          made[0] += batch.size();
+          budget.check(made[0]);
+          return batch;
+        });
   }
 
   @Override

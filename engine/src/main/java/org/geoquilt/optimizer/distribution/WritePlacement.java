@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.distribution;
 
+import org.geoquilt.plan.RowBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -55,6 +56,13 @@ public final class WritePlacement {
               && shuffle.partitioning() instanceof Partitioning.Range;
       default -> false;
     };
+  }
+
+  /** Returns a plan that {@link #endsInRanges} with a {@link RowBudget} on what it sorts. */
+  public static Plan budgeted(Plan plan, long mostRows) {
+    return plan instanceof Shuffle
+        ? plan.mapInputs(rows -> new RowBudget(rows, mostRows))
+        : plan.mapInputs(input -> budgeted(input, mostRows));
   }
 
   /**

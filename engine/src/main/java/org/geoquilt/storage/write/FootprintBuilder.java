@@ -22,6 +22,9 @@ public final class FootprintBuilder {
 
   private static final int MAX_PENDING = 1024;
 
+  /** So many keys in their order, as stored rows come, are added without a search for each. */
+  private static final int LEAST_SORTED = 256;
+
   private final List<Cell> pending = new ArrayList<>();
   private final LongArrayList pendingKeys = new LongArrayList();
   private KeyRanges ranges = KeyRanges.NONE;
@@ -51,6 +54,10 @@ public final class FootprintBuilder {
 
   /** Most keys are in the ranges already, so the search that shows it has no branches. */
   void addAll(long[] keys) {
+    if (keys.length >= LEAST_SORTED && ascend(keys)) {
+      ranges = ranges.union(ofSorted(keys, keys.length)).coarsen(MAX_FINE_RANGES);
+      return;
+    }
     long[] bounds = paddedBounds();
     for (long key : keys) {
       int below = 0;
@@ -61,6 +68,15 @@ public final class FootprintBuilder {
         add(key);
       }
     }
+  }
+
+  private static boolean ascend(long[] keys) {
+    for (int at = 1; at < keys.length; at++) {
+      if (keys[at] < keys[at - 1]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the bounds, and then greater ones than any key, up to a power of two. */
@@ -101,27 +117,26 @@ public final class FootprintBuilder {
   }
 
   private void absorbPending() {
-    ranges = ranges.union(KeyRanges.of(pending)).union(ofPendingKeys()).coarsen(MAX_FINE_RANGES);
+    Arrays.sort(pendingKeys.elements(), 0, pendingKeys.size());
+    KeyRanges ofKeys = ofSorted(pendingKeys.elements(), pendingKeys.size());
+    ranges = ranges.union(KeyRanges.of(pending)).union(ofKeys).coarsen(MAX_FINE_RANGES);
     pending.clear();
     pendingKeys.clear();
   }
 
   /** Closes at once the gaps that are too narrow to be kept, as nearly all are in sorted input. */
-  private KeyRanges ofPendingKeys() {
+  private KeyRanges ofSorted(long[] keys, int count) {
     long narrowest = ranges.size() < MAX_FINE_RANGES ? 1 : Long.MAX_VALUE;
     for (int range = 1; range < ranges.size(); range++) {
       narrowest = Math.min(narrowest, ranges.firstKey(range) - ranges.endKey(range - 1));
     }
-    Arrays.sort(pendingKeys.elements(), 0, pendingKeys.size());
     LongArrayList bounds = new LongArrayList();
-    for (int i = 0; i < pendingKeys.size(); i++) {
-      long key = pendingKeys.getLong(i);
-      if (!bounds.isEmpty() && key - bounds.topLong() < narrowest) {
-        bounds.popLong();
-      } else {
-        bounds.add(key);
+    for (int first = 0, last = 0; first < count; first = ++last) {
+      while (last + 1 < count && keys[last + 1] - keys[last] <= narrowest) {
+        last++;
       }
-      bounds.add(key + 1);
+      bounds.add(keys[first]);
+      bounds.add(keys[last] + 1);
     }
     return new KeyRanges(bounds.toLongArray());
   }

@@ -1,5 +1,7 @@
 package org.geoquilt.storage.write;
 
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -82,6 +84,21 @@ class PartSorterTest {
 
       assertThat(together.ranges()).isEqualTo(alone.ranges());
     }
+  }
+
+  @Test
+  void testAFootprintOfSortedKeysHasThemAllAndLeavesTheWideGaps() {
+    SplittableRandom random = new SplittableRandom(1);
+    FootprintBuilder footprint = new FootprintBuilder();
+    List<long[]> batches = new ArrayList<>();
+    for (long batch = 0; batch < 40; batch++) {
+      batches.add(random.longs(1000, batch << 30, (batch << 30) + 3000).sorted().toArray());
+      footprint.addAll(batches.getLast());
+    }
+
+    KeyRanges ranges = footprint.ranges();
+    assertThat(batches.stream().flatMapToLong(LongStream::of)).allMatch(ranges::contains);
+    assertThat(batches).noneMatch(keys -> ranges.contains(keys[0] + (1 << 20)));
   }
 
   private PartSorter filled(RunHeap heap, Consumer<PartSorter> flush) {

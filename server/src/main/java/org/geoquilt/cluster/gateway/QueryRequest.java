@@ -34,6 +34,10 @@ public record QueryRequest(
     this(plan, snapshot, client, sql, exchangeLimits, TimeLimits.NONE, RoutingOptions.USUAL);
   }
 
+  public QueryRequest withPlan(Plan other) {
+    return new QueryRequest(other, snapshot, client, sql, exchangeLimits, timeLimit, evenShares);
+  }
+
   public String user() {
     return client.principal().user();
   }

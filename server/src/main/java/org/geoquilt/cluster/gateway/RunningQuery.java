@@ -118,7 +118,9 @@ final class RunningQuery implements Query, QueryLog.Entry {
   }
 
   private SqlException fail(SqlException error) {
-    end(error.state() == SqlState.QUERY_CANCELED ? State.CANCELLED : State.FAILED, error);
+    boolean isCancelled =
+        error.state() == SqlState.QUERY_CANCELED || error.state() == SqlState.ROW_BUDGET_EXCEEDED;
+    end(isCancelled ? State.CANCELLED : State.FAILED, error);
     return error;
   }
 

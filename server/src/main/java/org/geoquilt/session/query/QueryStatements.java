@@ -1,5 +1,6 @@
 package org.geoquilt.session.query;
 
+import org.geoquilt.session.statement.ResultForm;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -18,7 +19,6 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.plan.CopyOutput;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.state.Setting;
@@ -56,7 +56,7 @@ public final class QueryStatements {
         rows -> new CopyOutput(rows, query.columns(), copy.options(), zone);
     return new StatementResult.CopyOut(
         writer,
-        context.queries().start(query.plan(), plan -> WritePlacement.encoded(plan, encoding)));
+        context.queries().start(query.plan(), new ResultForm.Encoded(encoding)));
   }
 
   private static PlannedQuery storedRows(Table table, StatementRights rights) {

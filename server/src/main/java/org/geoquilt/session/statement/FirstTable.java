@@ -1,5 +1,8 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.plan.SortKey;
+import org.geoquilt.expression.Expressions;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.expression.ir.Expr;
@@ -39,6 +42,34 @@ record FirstTable(Plan rows, int id, UnaryOperator<Plan> joining) {
                     ? new FirstTable(
                         table.rows(), table.id(), rows -> over(plan, table.joining().apply(rows)))
                     : new FirstTable(plan, column, rows -> rows));
+  }
+
+  /**
+   * Returns the first table of a whole result, whose {@code joining} sorts it too. It returns
+   * nothing unless the result's order begins with row ids.
+   */
+  static Optional<FirstTable> ofSorted(Plan plan) {
+    Optional<FirstTable> below =
+        switch (plan) {
+          case Project(Plan input, _) -> ofSorted(input);
+          case Sort(Plan rows, List<SortKey> keys, long limit)
+              when limit == Long.MAX_VALUE && !keys.isEmpty() && !keys.getFirst().descending() ->
+              of(rows, keys.getFirst().column());
+          default -> Optional.empty();
+        };
+    return below.map(
+        table ->
+            new FirstTable(
+                table.rows(),
+                table.id(),
+                rows -> plan.mapInputs(_ -> table.joining().apply(rows))));
+  }
+
+  /** Returns the join of those rows whose ids lie in [from, to). */
+  Plan joiningIds(long from, long to) {
+    Expr column = PlanBuilder.columns(rows).get(id);
+    Plan later = new Filter(rows, Expressions.call(">=", column, PlanBuilder.bigint(from)));
+    return joining.apply(new Filter(later, Expressions.call("<", column, PlanBuilder.bigint(to))));
   }
 
   /** Only operators that treat each row of their first input by itself pass a column on. */

@@ -1,134 +1,112 @@
 package org.geoquilt.session.statement;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.geoquilt.catalog.Snapshot;
+import java.util.function.UnaryOperator;
+import org.geoquilt.cluster.gateway.Disclosure;
+import org.geoquilt.cluster.gateway.Query;
+import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.data.type.Type;
+import org.geoquilt.cluster.gateway.QueryStatus;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.expression.Expressions;
-import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.optimizer.Optimizer;
+import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ResultShard;
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.Sort;
-import org.geoquilt.plan.SortKey;
 
 /**
- * Cuts a result that comes in the order of loading into runs of that order, each with a plan of its
+ * Computes a result that comes in the order of loading in runs of that order, each a query of its
  * own. The order begins with the ids of the first table, and a run joins only its own range of
- * those. The bounds follow from the ids alone.
+ * those. So the first rows need not wait for the last, and the workers hold one run at a time.
  *
- * <p>A shard is such a run, so neither a row's shard nor its position there tells its place. A very
- * large result is computed in several runs, which start small, so that its first rows need not wait
- * for its last. See journal/exports-by-ranges.md.
- *
- * @param queries runs a logical plan on the request's snapshot
+ * <p>A result that should be small is tried whole. Since a sort gives no row before it has all, any
+ * attempt can be given up for smaller ones when it exceeds its budget. A shard is a range of ids
+ * too, so neither a row's shard nor its position there tells its place. See
+ * journal/exports-in-runs.md.
  */
-record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
-  /**
-   * Each run scans the ids again, so a result is cut only if it has so many times the rows of a
-   * gather.
-   */
+final class OrderRuns implements Query {
+  /** A result is cut beforehand if it should have so many times the rows of a gather. */
   private static final int LEAST_GATHERS = 64;
 
-  /** A run has at most so many times the rows of a gather for each worker. */
-  private static final int GATHERS_A_WORKER = 32;
+  /** And so many times the rows of the other tables, which each run reads again. */
+  private static final int LEAST_RATIO_TO_OTHERS = 8;
 
-  private static final int GROWTH = 8;
-  private static final int MOST_RUNS = 24;
+  private final QueryDriver driver;
+  private final QueryRequest request;
+  private final ResultForm form;
+  private final FirstTable table;
+  private final RunSizes sizes;
 
-  /** Ids are counted in buckets of this size, within which they are taken to lie evenly. */
-  private static final long BUCKET_IDS = 1 << 16;
+  /** It is null while the result is tried whole. */
+  private IdHistogram ids;
 
-  private static final int MOST_BUCKETS = 1 << 19;
+  // These count rows of the first table. The present run has [from, to), and the shard ends at end.
+  private long from;
+  private long to;
+  private long end;
 
-  private record Bucket(long least, long greatest, long rows) {}
+  private long rowsOfRun;
+  private Query current;
+  private SqlException cancelled;
 
-  /**
-   * Returns the logical plans of a shard's runs. It returns nothing if the order does not begin
-   * with row ids, or if the whole result is one run. The request's plan must be repeatable.
-   */
-  Optional<List<Plan>> of(ResultShard shard) {
-    Optional<FirstTable> found = firstTable(request.plan());
-    DoubleArrayList ends = found.isEmpty() ? new DoubleArrayList() : runEnds(shard, found.get());
-    if (ends.isEmpty() || (ends.size() == 1 && shard.count() == 1)) {
-      return Optional.empty();
-    }
-    FirstTable table = found.get();
-    Expr id = PlanBuilder.columns(table.rows()).get(table.id());
-    List<Bucket> buckets = buckets(table.rows(), id);
-    if (buckets.size() > MOST_BUCKETS) {
-      return Optional.empty();
-    }
-    List<Plan> runs = new ArrayList<>();
-    long from = idAfter((shard.number() - 1.0) / shard.count(), buckets);
-    for (double end : ends.toDoubleArray()) {
-      long to = idAfter((shard.number() - 1 + end) / shard.count(), buckets);
-      Plan later = new Filter(table.rows(), Expressions.call(">=", id, PlanBuilder.bigint(from)));
-      runs.add(
-          table
-              .joining()
-              .apply(new Filter(later, Expressions.call("<", id, PlanBuilder.bigint(to)))));
-      from = to;
-    }
-    return Optional.of(runs);
-  }
-
-  /** Here {@code joining} gives the whole sorted result. */
-  private static Optional<FirstTable> firstTable(Plan plan) {
-    Optional<FirstTable> below =
-        switch (plan) {
-          case Project(Plan input, _) -> firstTable(input);
-          case Sort(Plan rows, List<SortKey> keys, long limit)
-              when limit == Long.MAX_VALUE && !keys.isEmpty() && !keys.getFirst().descending() ->
-              FirstTable.of(rows, keys.getFirst().column());
-          default -> Optional.empty();
-        };
-    return below.map(
-        table ->
-            new FirstTable(
-                table.rows(),
-                table.id(),
-                rows -> plan.mapInputs(_ -> table.joining().apply(rows))));
+  private OrderRuns(QueryDriver driver, QueryRequest request, ResultForm form, FirstTable table) {
+    this.driver = driver;
+    this.request = request;
+    this.form = form;
+    this.table = table;
+    sizes =
+        new RunSizes(
+            request.exchangeLimits().gatherRows(),
+            storedRows(request.plan()),
+            request.snapshot().layout().workers().size());
   }
 
   /**
-   * Returns the share of the shard's rows after which each run ends. Every run reads the tables
-   * again, so there is only one unless the result has most rows of the first table, and far more
-   * than the others.
+   * Starts a shard of a repeatable plan's result, unless that cannot be cut by ids.
+   *
+   * @param watching lets the statement cancel a query that runs before this returns
    */
-  private DoubleArrayList runEnds(ResultShard shard, FirstTable table) {
-    Snapshot snapshot = request.snapshot();
-    double rows = new CardinalityEstimator(snapshot).rows(request.plan()) / shard.count();
-    double gather = Math.max(1, request.exchangeLimits().gatherRows());
+  static Optional<Query> start(
+      QueryDriver driver,
+      QueryRequest request,
+      ResultShard shard,
+      ResultForm form,
+      UnaryOperator<Query> watching) {
+    return FirstTable.ofSorted(request.plan())
+        .map(table -> new OrderRuns(driver, request, form, table))
+        .filter(runs -> runs.begin(shard, watching))
+        .map(Query.class::cast);
+  }
+
+  private boolean begin(ResultShard shard, UnaryOperator<Query> watching) {
+    double expected =
+        new CardinalityEstimator(request.snapshot()).rows(request.plan()) / shard.count();
+    boolean isLarge = isWorthCutting(expected);
+    sizes.expectWhole(expected);
+    if (shard.count() == 1 && !isLarge) {
+      replace(driver.startAmended(request, plan -> finished(plan, sizes.budget())));
+      return true;
+    }
+    ids = IdHistogram.of(table, plan -> watching.apply(startOther(plan))).orElse(null);
+    if (ids == null) {
+      return false;
+    }
+    from = (long) Math.ceil(ids.rows() * ((shard.number() - 1.0) / shard.count()));
+    end = (long) Math.ceil(ids.rows() * ((double) shard.number() / shard.count()));
+    startRun(isLarge ? sizes.first(end - from, expected) : end - from);
+    return true;
+  }
+
+  private boolean isWorthCutting(double expected) {
     long first = storedRows(table.rows());
-    long others = storedRows(request.plan()) - first;
-    DoubleArrayList ends = new DoubleArrayList();
-    if (rows > LEAST_GATHERS * gather && 2 * rows > first && rows > GROWTH * others) {
-      double most =
-          Math.max(
-              GATHERS_A_WORKER * gather * snapshot.layout().workers().size(), rows / MOST_RUNS);
-      for (double run = gather / 4, end = run;
-          end < rows - run && ends.size() < MOST_RUNS;
-          end += run) {
-        ends.add(end / rows);
-        run = Math.min(most, run * GROWTH);
-      }
-    }
-    ends.add(1.0);
-    return ends;
+    return expected > LEAST_GATHERS * Math.max(1, request.exchangeLimits().gatherRows())
+        && 2 * expected > first
+        && expected > LEAST_RATIO_TO_OTHERS * (storedRows(request.plan()) - first);
   }
 
   private long storedRows(Plan plan) {
@@ -137,43 +115,146 @@ record OrderRuns(QueryRequest request, Function<Plan, BatchSource> queries) {
         : plan.inputs().stream().mapToLong(this::storedRows).sum();
   }
 
-  private List<Bucket> buckets(Plan rows, Expr id) {
-    Plan ids =
-        new Project(rows, List.of(id, Expressions.call("/", id, PlanBuilder.bigint(BUCKET_IDS))));
-    Plan counts =
-        new Aggregate(
-            ids,
-            List.of(1),
-            Stream.of("min", "max", "count")
-                .map(function -> PlanBuilder.call(function, Type.BIGINT, 0))
-                .toList());
-    List<Bucket> buckets = new ArrayList<>();
-    try (BatchSource found = queries.apply(counts)) {
-      for (Batch batch = found.next();
-          batch != null && buckets.size() <= MOST_BUCKETS;
-          batch = found.next()) {
-        for (int row = 0; row < batch.size(); row++) {
-          buckets.add(
-              new Bucket(
-                  (Long) batch.column(1).get(row),
-                  (Long) batch.column(2).get(row),
-                  (Long) batch.column(3).get(row)));
-        }
-      }
-    }
-    buckets.sort(Comparator.comparingLong(Bucket::least));
-    return buckets;
+  private Query startOther(Plan plan) {
+    return driver.start(request.withPlan(plan));
   }
 
-  /** Returns the id that follows this share of the rows. */
-  private static long idAfter(double share, List<Bucket> buckets) {
-    long left = (long) Math.ceil(buckets.stream().mapToLong(Bucket::rows).sum() * share);
-    for (Bucket bucket : buckets) {
-      if (left < bucket.rows) {
-        return bucket.least + (bucket.greatest - bucket.least + 1) * left / bucket.rows;
-      }
-      left -= bucket.rows;
+  private Plan finished(Plan distributed, long budget) {
+    return form.apply(
+        WritePlacement.endsInRanges(distributed)
+            ? WritePlacement.budgeted(distributed, budget)
+            : distributed);
+  }
+
+  /** A run of one row cannot be cut, so it has no budget. */
+  private void startRun(long size) {
+    to = end - from <= size + size / 4 ? end : from + size;
+    rowsOfRun = 0;
+    Plan run = table.joiningIds(ids.idAfter(from), ids.idAfter(to));
+    long budget = to - from > 1 ? sizes.budget() : Long.MAX_VALUE;
+    replace(driver.start(
+                request,
+                () ->
+                    finished(
+                        Optimizer.plan(run, request.snapshot(), request.exchangeLimits()),
+                        budget)));
+  }
+
+  /** The query before it has ended. */
+  private synchronized Query replace(Query next) {
+    current = next;
+    if (cancelled != null) {
+      next.cancel(cancelled);
     }
-    return Long.MAX_VALUE;
+    return next;
+  }
+
+  private synchronized Query current() {
+    return current;
+  }
+
+  private synchronized Query uncancelled() {
+    if (cancelled != null) {
+      throw cancelled;
+    }
+    return current;
+  }
+
+  @Override
+  public Batch next() {
+    try {
+      return nextOfAnyRun();
+    } catch (SqlException e) {
+      // Whoever reads on after a failure between two runs must not take it for the end.
+      cancel(e);
+      throw e;
+    }
+  }
+
+  private Batch nextOfAnyRun() {
+    while (true) {
+      Batch rows;
+      try {
+        rows = uncancelled().next();
+      } catch (SqlException e) {
+        if (e.state() != SqlState.ROW_BUDGET_EXCEEDED) {
+          throw e;
+        } else if (rowsOfRun > 0) {
+          throw new SqlException(SqlState.UNAVAILABLE, "lost rows could not be made again", null, e);
+        }
+        startSmaller();
+        continue;
+      }
+      if (rows != null) {
+        rowsOfRun += form.rowsIn(rows);
+        return rows;
+      } else if (to == end) {
+        return null;
+      }
+      long size = sizes.after(to - from, rowsOfRun);
+      from = to;
+      startRun(size);
+    }
+  }
+
+  private void startSmaller() {
+    if (ids != null) {
+      startRun(sizes.afterExcess(to - from));
+      return;
+    }
+    ids = IdHistogram.of(table, plan -> replace(startOther(plan))).orElse(null);
+    if (ids == null) {
+      replace(driver.startAmended(request, form::apply));
+    } else {
+      end = ids.rows();
+      startRun(sizes.firstOfUnknown(end));
+    }
+  }
+
+  @Override
+  public synchronized void cancel(SqlException reason) {
+    cancelled = cancelled == null ? reason : cancelled;
+    current.cancel(reason);
+  }
+
+  @Override
+  public void finishEarly() {
+    end = to;
+    current().finishEarly();
+  }
+
+  @Override
+  public void profile() {
+    current().profile();
+  }
+
+  @Override
+  public List<String> explain(Disclosure shown) {
+    return current().explain(shown);
+  }
+
+  @Override
+  public boolean comparesAllPairs() {
+    return current().comparesAllPairs();
+  }
+
+  @Override
+  public QueryStatus status() {
+    return current().status();
+  }
+
+  @Override
+  public Map<String, Long> workerCpuNanos() {
+    return current().workerCpuNanos();
+  }
+
+  @Override
+  public long unbudgetedBytes() {
+    return current().unbudgetedBytes();
+  }
+
+  @Override
+  public void close() {
+    current().close();
   }
 }

@@ -246,12 +246,12 @@ public final class StatementQueries {
    * snapshot pinned, and so may outlive this context.
    */
   public Query start(Plan plan) {
-    return start(plan, UnaryOperator.identity());
+    return start(plan, new ResultForm.Rows());
   }
 
-  /** The same, with a last change to the distributed plan. */
-  public Query start(Plan plan, UnaryOperator<Plan> change) {
-    Query query = startShard(plan, change);
+  /** The same, in any form. */
+  public Query start(Plan plan, ResultForm form) {
+    Query query = startShard(plan, form);
     return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null);
   }
 
@@ -267,7 +267,7 @@ public final class StatementQueries {
 
   /** Starts the query of a cursor, which only the statements that read it can cancel. */
   public Query startCursor(Plan plan) {
-    Query query = startShard(plan, UnaryOperator.identity());
+    Query query = startShard(plan, new ResultForm.Rows());
     Runnable stopListening =
         cancellation.listenWhileDeclared(query::cancel, transaction.access().timeLimit());
     return new PinnedQuery(
@@ -278,29 +278,15 @@ public final class StatementQueries {
     return transaction.pin().map(SnapshotPin::share).orElse(null);
   }
 
-  private Query startShard(Plan plan, UnaryOperator<Plan> change) {
+  private Query startShard(Plan plan, ResultForm form) {
     QueryRequest request = request(plan);
     String named = settings.get(Setting.RESULT_SHARD);
     Optional<ResultShard> shard =
         named.isEmpty() ? Optional.empty() : Optional.of(ResultShard.parse(named));
-    Optional<List<Plan>> runs = inRuns(request, shard.orElse(new ResultShard(1, 1)));
-    Query query;
-    if (runs.isPresent()) {
-      query =
-          services
-              .driver()
-              .start(
-                  request,
-                  () ->
-                      new Union(
-                          runs.get().stream()
-                              .map(run -> change.apply(planOfRun(run, request)))
-                              .toList()));
-    } else if (shard.isPresent()) {
-      query = services.driver().start(request, () -> change.apply(sharded(request, shard.get())));
-    } else {
-      query = services.driver().startAmended(request, change);
-    }
+    Query query =
+        inRuns(request, shard.orElse(new ResultShard(1, 1)), form)
+            .or(() -> shard.map(own -> startByPlace(request, own, form)))
+            .orElseGet(() -> services.driver().startAmended(request, form::apply));
     try {
       context.memory().keepPlan(query, plan);
     } catch (SqlException refused) {
@@ -330,17 +316,17 @@ public final class StatementQueries {
     return !context.rights().conceals() && repeatable;
   }
 
-  private Optional<List<Plan>> inRuns(QueryRequest request, ResultShard shard) {
-    return context.exportsRows() && isDivisible() && Determinism.isRepeatable(request.plan())
-        ? new OrderRuns(
-                request,
-                probe -> watched(services.driver().start(requestOn(request.snapshot(), probe))))
-            .of(shard)
+  /** The runs of a whole result do not show in it, so concealed rows may come in runs too. */
+  private Optional<Query> inRuns(QueryRequest request, ResultShard shard, ResultForm form) {
+    return context.exportsRows()
+            && (shard.count() == 1 || isDivisible())
+            && Determinism.isRepeatable(request.plan())
+        ? OrderRuns.start(services.driver(), request, shard, form, this::watched)
         : Optional.empty();
   }
 
-  private static Plan planOfRun(Plan run, QueryRequest request) {
-    return Optimizer.plan(run, request.snapshot(), request.exchangeLimits());
+  private Query startByPlace(QueryRequest request, ResultShard shard, ResultForm form) {
+    return services.driver().start(request, () -> form.apply(sharded(request, shard)));
   }
 
   private Plan sharded(QueryRequest request, ResultShard shard) {
