@@ -14,7 +14,8 @@ public record RowBudget(Plan input, long mostRows) implements DistributedPlan {
   /** Fails if a task that has made so many rows has made too many. */
   public void check(long rows) {
     if (rows > mostRows) {
-      throw new SqlException(SqlState.ROW_BUDGET_EXCEEDED, "a task made over " + mostRows + " rows");
+      throw new SqlException(
+          SqlState.ROW_BUDGET_EXCEEDED, "a task made over " + mostRows + " rows");
     }
   }
 

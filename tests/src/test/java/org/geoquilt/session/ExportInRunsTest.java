@@ -36,8 +36,8 @@ class ExportInRunsTest extends RightsFixture {
   @BeforeAll
   void createSpots() throws SQLException {
     try (SqlClient owner = new SqlClient(cluster.connect())) {
-    owner.run(
-        """
+      owner.run(
+          """
         CREATE TABLE spots AS SELECT id, CASE WHEN id % 50 = 0 THEN NULL
           WHEN id <= 600 THEN ST_Point(id * 37 % 101, id * 53 % 83)
           ELSE ST_Point(id % 7 / 4.0, id % 11 / 8.0) END AS geom FROM generate_series(1, 900) id;
@@ -45,7 +45,7 @@ class ExportInRunsTest extends RightsFixture {
         ALTER TABLE spots ENABLE ROW LEVEL SECURITY;
         CREATE POLICY most ON spots USING (id % 5 > 0);
         GRANT SELECT ON spots TO ann""");
-}
+    }
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package org.geoquilt.operator.factory;
 
-import org.geoquilt.plan.RowBudget;
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -54,6 +53,7 @@ import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
+import org.geoquilt.plan.RowBudget;
 import org.geoquilt.plan.SharedPlan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SpatialExchange;

@@ -1,8 +1,8 @@
 package org.geoquilt.operator.order;
 
-import org.geoquilt.plan.RowBudget;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
+import org.geoquilt.plan.RowBudget;
 
 /** Skips some rows and passes some on. It closes its input as soon as it has enough. */
 public final class LimitOperator implements BatchSource {

@@ -1,6 +1,5 @@
 package org.geoquilt.optimizer.distribution;
 
-import org.geoquilt.plan.RowBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -15,6 +14,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Rank;
+import org.geoquilt.plan.RowBudget;
 import org.geoquilt.plan.Shuffle;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;

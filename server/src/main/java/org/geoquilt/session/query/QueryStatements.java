@@ -1,6 +1,5 @@
 package org.geoquilt.session.query;
 
-import org.geoquilt.session.statement.ResultForm;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -24,6 +23,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
 import org.geoquilt.session.statement.LazySource;
+import org.geoquilt.session.statement.ResultForm;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.sql.planner.PlannedQuery;
@@ -55,8 +55,7 @@ public final class QueryStatements {
     UnaryOperator<Plan> encoding =
         rows -> new CopyOutput(rows, query.columns(), copy.options(), zone);
     return new StatementResult.CopyOut(
-        writer,
-        context.queries().start(query.plan(), new ResultForm.Encoded(encoding)));
+        writer, context.queries().start(query.plan(), new ResultForm.Encoded(encoding)));
   }
 
   private static PlannedQuery storedRows(Table table, StatementRights rights) {

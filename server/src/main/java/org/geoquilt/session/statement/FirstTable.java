@@ -1,10 +1,9 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.plan.SortKey;
-import org.geoquilt.expression.Expressions;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
@@ -17,6 +16,7 @@ import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
+import org.geoquilt.plan.SortKey;
 
 /**
  * The rows of a join's first table, with whose ids the order of loading begins.

@@ -13,9 +13,9 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.optimizer.Optimizer;
-import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.distribution.ResultShard;
+import org.geoquilt.optimizer.distribution.WritePlacement;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 
@@ -132,12 +132,12 @@ final class OrderRuns implements Query {
     rowsOfRun = 0;
     Plan run = table.joiningIds(ids.idAfter(from), ids.idAfter(to));
     long budget = to - from > 1 ? sizes.budget() : Long.MAX_VALUE;
-    replace(driver.start(
-                request,
-                () ->
-                    finished(
-                        Optimizer.plan(run, request.snapshot(), request.exchangeLimits()),
-                        budget)));
+    replace(
+        driver.start(
+            request,
+            () ->
+                finished(
+                    Optimizer.plan(run, request.snapshot(), request.exchangeLimits()), budget)));
   }
 
   /** The query before it has ended. */
@@ -180,7 +180,8 @@ final class OrderRuns implements Query {
         if (e.state() != SqlState.ROW_BUDGET_EXCEEDED) {
           throw e;
         } else if (rowsOfRun > 0) {
-          throw new SqlException(SqlState.UNAVAILABLE, "lost rows could not be made again", null, e);
+          throw new SqlException(
+              SqlState.UNAVAILABLE, "lost rows could not be made again", null, e);
         }
         startSmaller();
         continue;

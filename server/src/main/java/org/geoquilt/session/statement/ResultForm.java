@@ -36,7 +36,9 @@ public sealed interface ResultForm {
 
     @Override
     public long rowsIn(Batch batch) {
-      return IntStream.range(0, batch.size()).mapToLong(row -> CopyData.of(batch, row).rows()).sum();
+      return IntStream.range(0, batch.size())
+          .mapToLong(row -> CopyData.of(batch, row).rows())
+          .sum();
     }
   }
 }
