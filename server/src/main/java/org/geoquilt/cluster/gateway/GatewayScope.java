@@ -109,7 +109,7 @@ public final class GatewayScope extends QueryScope {
   }
 
   boolean wasAdmitted() {
-    return admitted;
+    return admitted || timeLimits.isUnderWay();
   }
 
   /** Whether it waits for {@link Admission}. For any thread. */

@@ -35,7 +35,13 @@ public record QueryRequest(
   }
 
   public QueryRequest withPlan(Plan other) {
-    return new QueryRequest(other, snapshot, client, sql, exchangeLimits, timeLimit, evenShares);
+    return new QueryRequest(other, snapshot, client, sql, exchangeLimits, timeLimits, routing);
+  }
+
+  /** Returns the request for further rows of a result that has had its turn. */
+  public QueryRequest underWay() {
+    TimeLimits limits = new TimeLimits(timeLimits.answer(), timeLimits.turn(), true);
+    return new QueryRequest(plan, snapshot, client, sql, exchangeLimits, limits, routing);
   }
 
   public String user() {

@@ -9,10 +9,15 @@ import java.time.temporal.ChronoUnit;
  *
  * @param answer after this long its statement is cancelled
  * @param turn after this long in its gateway's queue it is refused. Once it runs, it may go on
+ * @param isUnderWay whether it goes on with a result that has had its turn, and so is not refused
  */
-public record TimeLimits(Duration answer, Duration turn) {
+public record TimeLimits(Duration answer, Duration turn, boolean isUnderWay) {
   public static final Duration FOREVER = ChronoUnit.FOREVER.getDuration();
   public static final TimeLimits NONE = new TimeLimits(FOREVER, FOREVER);
+
+  public TimeLimits(Duration answer, Duration turn) {
+    this(answer, turn, false);
+  }
 
   /**
    * Returns the longest wait for a turn that is of any use, if queries usually run for so long. A

@@ -37,10 +37,11 @@ final class OrderRuns implements Query {
   private static final int LEAST_RATIO_TO_OTHERS = 8;
 
   private final QueryDriver driver;
-  private final QueryRequest request;
   private final ResultForm form;
   private final FirstTable table;
   private final RunSizes sizes;
+
+  private QueryRequest request;
 
   /** It is null while the result is tried whole. */
   private IdHistogram ids;
@@ -192,6 +193,7 @@ final class OrderRuns implements Query {
       } else if (to == end) {
         return null;
       }
+      request = request.underWay();
       long size = sizes.after(to - from, rowsOfRun);
       from = to;
       startRun(size);
@@ -199,6 +201,7 @@ final class OrderRuns implements Query {
   }
 
   private void startSmaller() {
+    request = request.underWay();
     if (ids != null) {
       startRun(sizes.afterExcess(to - from));
       return;

@@ -193,6 +193,22 @@ class AdmissionTest {
     patient.get();
   }
 
+  @Test
+  void testLaterRunOfAnExportIsNeverRefused() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(Admission.MOST_RUNNING);
+    Future<?> patient = queued(query("ann"));
+    now.set(Duration.ofSeconds(2).toNanos());
+    GatewayScope run = query("ann");
+    run.limitTime(new TimeLimits(TimeLimits.FOREVER, Duration.ofSeconds(1), true));
+    Future<?> later = queued(run);
+
+    now.set(Duration.ofSeconds(4).toNanos());
+
+    running.forEach(GatewayScope::leaveAdmission);
+    patient.get();
+    later.get();
+  }
+
   /** It could start within its second, and would be cancelled half way. */
   @Test
   void testQueryThatCouldNotEndInTimeIsRefused() {
