@@ -18,6 +18,8 @@ These are parts of a core, in 50 s of the first two minutes.
 
 ## What changed
 
+[A later entry](two-measures.md#why-the-moves-did-not-help) changed these moves again.
+
 | | before | now |
 |---|---|---|
 | utilisation | the tasks' CPU time | the time for which a core has a task, which is 1 whenever tasks always wait |

@@ -30,13 +30,25 @@ A line can always halve two measures at once. But tiles are squares, so a slante
 
 `Overlaps` estimates the pairs from the sampled shapes, and `EquitableSplit` tries 62 forms of each cut. It takes the one with the fewest ties cut, at a price for the pairs that it leaves uneven. The pieces of cities then go to the regions with the fewest pairs.
 
-@@FINAL@@
+These are the old and the new placement. The seeds from 811 on were not used in choosing it.
+
+| workers, seed | pairs of burns | the mixes: points; middle; burns | reserves cut, % |
+|---|---|---|---|
+| 96, 811 | 2.00, 1.32 | 1.13, 1.09; 1.53, 1.34; 1.79, 1.48 | 1.13, 1.14 |
+| 96, 812 | 1.95, 1.55 | 1.05, 1.11; 1.37, 1.16; 1.65, 1.33 | 1.14, 1.21 |
+| 96, 813 | 1.92, 1.44 | 1.13, 1.09; 1.44, 1.32; 1.65, 1.48 | 1.13, 1.33 |
+| 399, 38219 (the run on 400 machines) | 2.08, 1.58 | 1.23, 1.17; 1.64, 1.43; 1.99, 1.51 | 1.24, 1.38 |
+| 399, 90121 | 1.79, 1.50 | 1.24, 1.24; 1.61, **1.63**; 1.63, **1.74** | 1.27, 1.34 |
+| 399, 814 | 2.13, 1.49 | 1.24, 1.19; 1.69, 1.43; 2.05, 1.52 | 1.30, 1.36 |
+
+So it does not reach 1.25 times the mean, and one seed gains nothing. Planning for 399 workers takes 10 to 16 s of a busy machine, where it took 5 to 13.
 
 ## What it costs, and what is left
 
-- Borders are longer. About a seventh more reserves are cut, and no more pairs of burns.
+- Borders are longer. About a tenth more reserves are cut, and no more pairs of burns.
 - It applies from 16 regions on. With six, it cut 0.34% of the parcels where Hilbert ranges cut 0.33, which `PlacementBenchmarkTest` forbids. That gate was chosen after seeing the test fail.
-- **Chains are not weighed.** A heap under one large reserve costs `reburns` far more than a heap under none, and the fullest region still has twice the mean of those. The last row shows what knowing them would give. It needs the table's id in each sampled shape.
+- **Chains are not weighed.** A heap or a city under one large reserve costs far more than one under none, and the fullest of 133 regions has two to six times the mean of such chains.
+  With the table's id in each sampled shape, chains were tried as 30% and 50% of the second measure (791fbf97). The middle mix was then 1.40 to 1.67 on two seeds, against 1.43 and 1.63 without. The sample probably has too few parcels for that. Only measured work can find the rest.
 - Only a fresh placement uses it. A repair or a growth moves whole shards by one weight, of which the pairs are a tenth, and a cluster that was loaded earlier keeps its regions.
 
 ## Why the moves did not help
