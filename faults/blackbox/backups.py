@@ -1,8 +1,9 @@
-"""Backups taken under faults. Each is restored into a smaller cluster, where queries and rights are tried.
+"""Chains of backups, taken under faults. Each link is restored into a smaller cluster, where queries and rights are tried.
 
 The outcomes are recorded with the times of the backup, and so are judged like any others.
 """
 
+import itertools
 import random
 import shutil
 
@@ -14,12 +15,15 @@ from .rights import Warden
 from .wire import Login
 
 USERS_TRIED = 5  # of the newest, and as many of the others
+LONGEST_CHAIN = 8
 
 
 class Archive:
     def __init__(self, clients, directory, port):
         self.clients = clients
-        self.backup = directory / "backup"
+        self.backups = directory / "backups"
+        self.numbers = itertools.count(1)
+        self.chain = []
         self.spare = directory / "spare"
         self.port = port
 
@@ -33,14 +37,21 @@ class Archive:
 
     def back_up_and_restore(self, gateway, users):
         history = self.clients.history
-        shutil.rmtree(self.backup, ignore_errors=True)
+        if len(self.chain) == LONGEST_CHAIN:
+            shutil.rmtree(self.backups)
+            self.chain = []
+        backup, since = self.backups / str(next(self.numbers)), ["--since", self.chain[-1]] if self.chain else []
         begin = history.now()
-        saving = geoquilt("backup", self.backup, gateways=[gateway], login=self.clients.login)
+        saving = geoquilt("backup", backup, *since, gateways=[gateway], login=self.clients.login)
         backdated = _Backdated(history, begin, history.now())
-        restoring = geoquilt("restore", self.backup, "--dir", self.spare)
+        self.chain += [backup] if saving.returncode == 0 else []
+        restoring = geoquilt("restore", backup, "--dir", self.spare)
         answered = restoring.returncode == 0 and self._ask_and_empty(backdated, list(users))
         messages = [saving.stderr[-500:], restoring.stderr[-500:]]
-        history.add("backup", begin=begin, saved=saving.returncode == 0, answered=answered, messages=messages)
+        # A backup that finds the changes wrong writes the table whole, or fails, and so would hide them from the restore.
+        miscounted = any(words in saving.stdout + saving.stderr for words in ("do not add up", "were read"))
+        outcome = {"saved": saving.returncode == 0, "answered": answered, "miscounted": miscounted, "messages": messages}
+        history.add("backup", begin=begin, links=len(self.chain), notices=saving.stdout[-2000:], **outcome)
 
     def _ask_and_empty(self, history, users):
         gateway, login = f"127.0.0.1:{self.port}", Login("geoquilt", (self.spare / "password").read_text().strip())

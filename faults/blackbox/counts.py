@@ -48,6 +48,7 @@ def counts(verdict):
         "transactions around a duplicate key": outcomes("registration"),
         "draws from a sequence": outcomes("draw"),
         "reads of the past": outcomes("recollection"),
+        "looks of a watcher": outcomes("look"),
         "shares": outcomes("share"),
         "reservations": outcomes("reservation"),
         "entries without a label": outcomes("entry"),
@@ -55,6 +56,7 @@ def counts(verdict):
         "changes of users": outcomes("grant"),
         "tries of a right": outcomes("probe"),
         "backups": tally("restored" if event["answered"] else "failed" for event in events["backup"]),
+        "restored chains, by their length": tally(event.get("links", 1) for event in events["backup"] if event["answered"]),
         "load attempts": outcomes("load"),
         "of them answered with 23G01": sum(event["result"] == ALREADY_COMMITTED for event in events["load"]),
         "committed, with an attempt in doubt": sum(

@@ -169,8 +169,8 @@ def _may_have_expired(read: Event, events: Events) -> bool:
     moments = [moment for moment in answered(events["moment"]) if moment["result"]["version"] == read.get("version")]
     if moments and is_old_enough(events["run"][0], read, moments):
         return True
-    return any(_costs_history(fault) and fault["end"] < read["end"] for fault in events["fault"])
+    return any(costs_history(fault) and fault["end"] < read["end"] for fault in events["fault"])
 
 
-def _costs_history(fault: Event) -> bool:
+def costs_history(fault: Event) -> bool:
     return fault["name"] in (["jump_clock"] if fault["node"] in GATEWAYS else ["fill_disk", "cramp_disk"])

@@ -95,7 +95,7 @@ class Reference:
 
 
 class Snapshot:
-    """Each public method but `answer` gives the rows of the query of its name."""
+    """Each public method but `answer` and `with_rows` gives the rows of the query of its name."""
 
     def __init__(self, reference, tables, late):
         self.reference = reference
@@ -109,6 +109,9 @@ class Snapshot:
             return Answer(self.reference.atlas[self.late][name])
         name = RESPELLED[name][0] if name in RESPELLED else name
         return sorted([int(value) for value in row] for row in getattr(self, name)())
+
+    def with_rows(self, table, rows):
+        return Snapshot(self.reference, {**self.tables, table: rows}, self.late)
 
     def census(self):
         return [

@@ -22,6 +22,7 @@ from .savepoints import savepoint_violations
 from .saving import saving_violations
 from .sequences import sequence_violations
 from .sickness import overlapping, sickness_violations
+from .watchers import REWRITTEN, watcher_violations
 from .wire import CONFLICT, DEADLOCK, DISK_FULL, DUPLICATE, HUNG_UP, IN_DOUBT, INTERNAL, LOST, REFUSED, SHUTDOWN
 from .wire import CORRUPTED, SILENT, UNAVAILABLE, UNDECIDED
 from .world import Load, World
@@ -40,6 +41,7 @@ MORE_ERRORS = {
     "season": [IN_DOUBT, CONFLICT, EXPIRED],
     "naming": [IN_DOUBT, EXPIRED],
     "recollection": [EXPIRED],
+    "look": [EXPIRED, REWRITTEN],
     "refresh": [IN_DOUBT, CONFLICT],
     "save": [IN_DOUBT, CONFLICT],
     "probe": [IN_DOUBT, *DENIALS],
@@ -59,7 +61,8 @@ class Verdict:
         # What ended later than this cannot be judged, since the commits are not known.
         self.horizon = max((listing["begin"] for listing in self.listings), default=0)
         self.violations = []
-        self.order = self._commit_order()
+        self.versions = self._commit_versions()
+        self.order = sorted(self.versions, key=self.versions.get)
         self.place = {number: place for place, number in enumerate(self.order, 1)}
         self.acknowledged = self._acknowledgements()
         self.answers = [query for query in self.events["query"] if not query["error"] and query["end"] < self.horizon]
@@ -77,7 +80,7 @@ class Verdict:
     def _violated(self, promise, **evidence):
         self.violations.append({"promise": promise, **evidence})
 
-    def _commit_order(self):
+    def _commit_versions(self):
         versions = {}
         for listing in self.listings:
             ours = [row for row in listing["result"] if re.fullmatch(r"load-\d+", row[0] or "")]
@@ -88,7 +91,7 @@ class Verdict:
         if self.listings and self.listings[-1]["after"] < 0:
             for number in versions.keys() - dict(listed).keys():
                 self._violated("a committed load never vanishes", load=number)
-        return sorted(versions, key=versions.get)
+        return versions
 
     def _acknowledgements(self):
         """When a client first heard that each load was committed."""
@@ -114,6 +117,8 @@ class Verdict:
     def _check_answers(self):
         atlas = next((event["answers"] for event in self.events["atlas"] + self.events["fieldwork"]), {})
         snapshots = list(Reference(self.world, atlas).snapshots(self.loads[number] for number in self.order))
+        commits = [(self.versions[number], self.loads[number]) for number in self.order]
+        self.violations += watcher_violations(self.events, commits, snapshots, self.horizon)
         sent = list(itertools.accumulate((self.planned[number] for number in self.order), max))
         # (time, place): from then on, every query must see the loads up to that place.
         known = sorted((time, self.place.get(number, 0)) for number, time in self.acknowledged.items())
@@ -194,7 +199,10 @@ class Verdict:
                 self._violated("a backup can be restored", event=event)
             if not event["saved"] and not event["messages"][0]:
                 self._violated("a backup ends, or says why not", event=event)
+            if event.get("miscounted"):
+                self._violated("a chain's changes add up to its tables", event=event)
         failed = [event for kind in ("query", "saved", "reading") for event in self.events[kind] if event["error"]]
+        failed += [event for event in self.events["look"] if event["error"] and event["error"][0] not in MORE_ERRORS["look"]]
         failed += [event for event in self.events["save"] if event["error"] and not _own_doing(event)]
         for calm, query in itertools.product(self.events["calm"], failed):
             if calm["begin"] < query["begin"] and query["end"] < calm["end"]:

@@ -18,6 +18,7 @@ from .rights import Warden
 from .savepoints import Registrar
 from .saving import Saver
 from .sequences import Drawers
+from .watchers import Watcher
 from .wire import Connection
 from .world import ALTERED, COLUMNS
 
@@ -48,7 +49,7 @@ class Workload:
             roles += [self._tracker, self._scanner]
         if clients.questions:
             roles += [self._late_writer, self._field_saver] + [self._fieldworker] * fieldwork.ANALYSTS
-        roles += [self._tellers, self._registrar, self._drawers, self._gamekeeper, self._historian]
+        roles += [self._tellers, self._registrar, self._drawers, self._gamekeeper, self._historian, self._watcher]
         self.threads = [threading.Thread(target=self._play, args=role, daemon=True) for role in enumerate(roles)]
 
     def __enter__(self):
@@ -176,6 +177,9 @@ class Workload:
 
     def _historian(self, draw):
         self._repeat_once_upgraded(draw, Historian(self.clients, draw).change_and_look_back)
+
+    def _watcher(self, draw):
+        self._repeat_once_upgraded(draw, Watcher(self.clients, draw).look)
 
     def _repeat_once_upgraded(self, draw, step):
         self._await_upgrade()
