@@ -116,7 +116,7 @@ public abstract class NodeCommand implements Callable<Integer> {
    * <p>Off by default because the node then does not start. It is for the launcher alone, so there
    * is no gain to measure and no journal entry.
    */
-  @Option(names = "--print-jvm-options", hidden = true)
+  @Option(names = JvmOptionsQuery.FLAG, hidden = true)
   boolean printJvmOptions;
 
   abstract String name();

@@ -10,6 +10,9 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
-    CommandRunner.run(COMMANDS, arguments);
+    JvmOptionsQuery.answer(List.of(arguments))
+        .ifPresentOrElse(
+            options -> options.forEach(System.out::println),
+            () -> CommandRunner.run(COMMANDS, arguments));
   }
 }
