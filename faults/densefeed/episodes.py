@@ -16,10 +16,11 @@ from .clients import Client, Feed
 from .locks import current_keeper
 
 LONE_GATEWAY = GATEWAYS[-1]
-EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "all_die")
+EPISODES_THAT_HARM_GATEWAYS = ("committer_", "sender_", "leader_", "zone_", "all_die")
 ALL = """committer_is_killed committer_is_paused committer_is_cut_off worker_is_killed worker_is_paused two_workers_fail all_workers_die
     disk_is_wiped disk_is_old log_is_torn leader_is_killed leader_is_paused worker_is_drained worker_joins all_die
-    committer_is_unheard disk_hangs move_is_interrupted sender_is_killed sender_is_paused sender_is_cut_off sender_is_unheard""".split()
+    committer_is_unheard disk_hangs move_is_interrupted sender_is_killed sender_is_paused sender_is_cut_off sender_is_unheard
+    zone_is_paused""".split()
 
 
 class Episodes:
@@ -170,6 +171,13 @@ class Episodes:
         leader = self._leader()
         with self._gateways_apart():
             self._pause(leader)
+
+    def zone_is_paused(self) -> None:
+        """The committer, one coordinator and a worker fall silent together."""
+        committer = self._committer()
+        zone = [committer, *([self._leader()] if committer == LONE_GATEWAY else []), *self._workers(1)]
+        with self._gateways_apart():
+            self._pause(*zone)
 
     def worker_is_drained(self) -> list[str]:
         (worker,) = self._workers(1)
