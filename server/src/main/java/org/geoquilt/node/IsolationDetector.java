@@ -32,9 +32,13 @@ final class IsolationDetector {
    */
   static final int OUTDONE_TICKS = 20;
 
+  /** After a cut, each link comes back at its own retransmission, and so seconds apart. */
+  static final int RECOVERY_TICKS = 20;
+
   private long now;
   private long catalogHeard;
   private long workerHeard;
+  private long lastWithoutWorkers = -RECOVERY_TICKS;
   private long gatewaysHeard = -SILENT_TICKS;
   private long fitGatewayHeard = -SILENT_TICKS;
 
@@ -43,6 +47,7 @@ final class IsolationDetector {
 
   synchronized void tick() {
     now++;
+    lastWithoutWorkers = isRecent(workerHeard) ? lastWithoutWorkers : now;
     outdoneTicks =
         silentTicks() >= SILENT_TICKS && isRecent(fitGatewayHeard) ? outdoneTicks + 1 : 0;
   }
@@ -68,6 +73,11 @@ final class IsolationDetector {
   /** Whether it is time to ask the other gateways, so that a verdict can use their answers. */
   synchronized boolean isInDoubt() {
     return silentTicks() >= DOUBTFUL_TICKS;
+  }
+
+  /** Whether it hears no worker, or did not just now. Another node's silence then proves nothing. */
+  synchronized boolean wasLatelyCutOff() {
+    return now - lastWithoutWorkers < RECOVERY_TICKS;
   }
 
   synchronized Optional<String> whyNotReady() {

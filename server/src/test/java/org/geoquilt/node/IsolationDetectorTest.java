@@ -70,6 +70,20 @@ class IsolationDetectorTest {
   }
 
   @Test
+  void testDistrustsItsLinksForAWhileAfterACut() {
+    tickWithoutWorkers(SILENT_TICKS - 1, Others.SILENT);
+    assertThat(detector.wasLatelyCutOff()).isFalse();
+
+    tickWithoutWorkers(100, Others.SILENT);
+    for (int tick = 0; tick < IsolationDetector.RECOVERY_TICKS; tick++) {
+      assertThat(detector.wasLatelyCutOff()).isTrue();
+      detector.workerAnswered();
+      detector.tick();
+    }
+    assertThat(detector.wasLatelyCutOff()).isFalse();
+  }
+
+  @Test
   void testEarlierFaultDoesNotCount() {
     tickWithoutWorkers(100, Others.FIT);
     detector.workerAnswered();

@@ -77,6 +77,7 @@ public final class GatewayMonitor {
   private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
   private volatile Supplier<Status> ownStatus = () -> Status.WELL;
+  private volatile BooleanSupplier cutOff = () -> false;
 
   /** Creates one that uses no relays. */
   public GatewayMonitor(RpcClient client) {
@@ -103,6 +104,18 @@ public final class GatewayMonitor {
   /** Sets what this gateway answers to probes. The supplier must not block. */
   public void report(Supplier<Status> status) {
     ownStatus = status;
+  }
+
+  /**
+   * Sets how this gateway knows that its own links are bad, or were just now. Meanwhile it counts
+   * no silence, or it would return from a cut and depose a committer that has served all others.
+   */
+  public void distrustSilenceWhile(BooleanSupplier isCutOff) {
+    cutOff = isCutOff;
+  }
+
+  public boolean distrustsSilence() {
+    return cutOff.getAsBoolean();
   }
 
   /** Returns the verdict so far, without waiting, and watches the gateway for a while. */
@@ -194,6 +207,9 @@ public final class GatewayMonitor {
         Thread.startVirtualThread(() -> probe(gateway, state));
       }
       Uninterruptibles.sleepUninterruptibly(TICK);
+      if (distrustsSilence()) {
+        state.forgetSilence();
+      }
     } while (state.tick());
   }
 

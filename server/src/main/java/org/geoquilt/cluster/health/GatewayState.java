@@ -98,6 +98,12 @@ final class GatewayState {
     cutOff = isCutOff;
   }
 
+  /** The counts begin anew. A link that has long been dead fails its calls as a refusal would. */
+  synchronized void forgetSilence() {
+    silentTicks = 0;
+    refusals = 0;
+  }
+
   private void forgive() {
     unanswered = false;
     silentTicks = 0;

@@ -282,7 +282,7 @@ public final class CommitterElection {
             toleratesUnfitUntil = System.nanoTime() + PAUSE_BETWEEN_UNFIT.toNanos();
           }
           // The catalog may have been away for a while, and have held up the committer too.
-          if (cause != Cause.VERDICT || deservesDeposing(failed)) {
+          if (stillHolds(cause, failed)) {
             elected = succeed(stored, next);
           }
         }
@@ -294,6 +294,14 @@ public final class CommitterElection {
     }
     elected.ifPresent(keeper -> opener.execute(() -> open(keeper)));
     return true;
+  }
+
+  private boolean stillHolds(Cause cause, LockKeeperTerm failed) {
+    return switch (cause) {
+      case VACANCY -> true;
+      case FAILED_CALL -> !monitor.distrustsSilence() || deservesDeposing(failed);
+      case VERDICT -> deservesDeposing(failed);
+    };
   }
 
   /** One that is only unfit to commit still keeps the locks. */
