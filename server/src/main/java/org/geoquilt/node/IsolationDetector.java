@@ -75,7 +75,9 @@ final class IsolationDetector {
     return silentTicks() >= DOUBTFUL_TICKS;
   }
 
-  /** Whether it hears no worker, or did not just now. Another node's silence then proves nothing. */
+  /**
+   * Whether it hears no worker, or did not just now. Another node's silence then proves nothing.
+   */
   synchronized boolean wasLatelyCutOff() {
     return now - lastWithoutWorkers < RECOVERY_TICKS;
   }

@@ -21,6 +21,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
@@ -52,6 +53,12 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
 
   /** A follower waits 1.5 s for its leader, unless its {@link LeaderWatch} leaves sooner. */
   private static final int TICKS_FOR_THE_LEADER = 15;
+
+  /**
+   * A leader that has lost its followers stays out of the next election for this long, in which the
+   * others can finish one. It has the longest log, so it would win again even though it crawls.
+   */
+  private static final Duration ABSTENTION = Duration.ofMillis(500);
 
   /** What ZooKeeper only takes from system properties. */
   private static final Map<String, String> PROCESS_SETTINGS =
@@ -226,6 +233,14 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
               setSyncLimit(TICKS_FOR_A_FOLLOWER);
               leadership = new Leadership(this, new LeaderZooKeeperServer(files, this, database()));
               return leadership;
+            }
+
+            @Override
+            protected Election makeLEStrategy() {
+              if (leadership != null) {
+                Uninterruptibles.sleepUninterruptibly(ABSTENTION);
+              }
+              return super.makeLEStrategy();
             }
 
             @Override

@@ -18,7 +18,9 @@ final class JvmOptionsQuery {
    * more arguments, or have a bad size. Other mistakes are left for the node itself to report.
    */
   static Optional<List<String>> answer(List<String> arguments) {
-    if (arguments.isEmpty() || !arguments.getLast().equals(FLAG) || arguments.stream().anyMatch(each -> each.startsWith("@"))) {
+    if (arguments.isEmpty()
+        || !arguments.getLast().equals(FLAG)
+        || arguments.stream().anyMatch(each -> each.startsWith("@"))) {
       return Optional.empty();
     }
     NodeCommand command =

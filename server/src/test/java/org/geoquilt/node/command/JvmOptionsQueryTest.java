@@ -31,7 +31,9 @@ class JvmOptionsQueryTest {
               .getLast()
               .getCommand();
 
-      assertThat(JvmOptionsQuery.answer(arguments)).as("%s", arguments).contains(parsed.jvmOptions(parsed.size()));
+      assertThat(JvmOptionsQuery.answer(arguments))
+          .as("%s", arguments)
+          .contains(parsed.jvmOptions(parsed.size()));
     }
   }
 

@@ -15,12 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.geoquilt.node.FreePorts;
 import org.junit.jupiter.api.AfterEach;
@@ -209,6 +211,33 @@ class EmbeddedZooKeeperTest {
     }
 
     IntStream.of(1, 2, 3).forEach(this::commitThrough);
+  }
+
+  /** ZooKeeper's own election would choose the server with the highest number again and again. */
+  @Test
+  void testDeposedLeaderLetsAnotherWin() throws IOException {
+    start(1, 2, 3);
+    int deposed = 0;
+    int leader = awaitLeader();
+    for (int election = 0; deposed != 3 || leader == 3; election++) {
+      assertThat(election).as("elections before the third has given way").isLessThan(20);
+      deposed = leader;
+      EmbeddedZooKeeper server = servers.get(deposed);
+      Optional<Leadership> term = server.leadership();
+      for (LearnerHandler follower : term.map(Leadership::getLearners).orElse(List.of())) {
+        follower.getSocket().close();
+      }
+      await(() -> term.isEmpty() || !server.leadership().equals(term));
+      leader = awaitLeader();
+    }
+  }
+
+  private int awaitLeader() {
+    IntStream.of(1, 2, 3).forEach(this::commitThrough);
+    return IntStream.of(1, 2, 3)
+        .filter(number -> servers.get(number).leadership().isPresent())
+        .findAny()
+        .orElseGet(this::awaitLeader);
   }
 
   @Test
