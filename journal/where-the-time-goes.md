@@ -169,6 +169,41 @@ A run of 30 s with joins that nobody tuned for had not ended after 100 s. The ma
 1. With gateways in the zones and the full feed, how long does each class of request wait when a worker is destroyed and rebuilt, the committer is cut off, a zone is cut off and returns, and a zone loses power?
 2. At half of Peak's queries nothing should queue. What makes the slowest 1% slow then, and on which step does a slow small load wait?
 
+It ran 3ff2fc71, which differs little from the build that ran on 400, at scale 0.24 with seed 52917, for 26 minutes and 61 core-hours. Two gateways lay in one zone, and one in each of the others. The bulk load took about 240 s.
+Peak ran for four minutes with 100 queries a second, for 75 s with 200, and then for 450 s with 200 under the faults. None of 168,980 writes was lost, doubled, torn or unseen. One answer of each kind from the faults equals the independent reference's.
+
+**It answered all 200 queries a second,** where the second run had answered 133. A task of `recolonisation` took 5 ms in place of 8, and one of `reburns` 12 in place of 25.
+The bulk load, whose code was nearly the same, took three quarters of the time, so these machines were probably faster. The seed and some triggers differ too, and the first minutes had half the rate. So this does not say what the code gained.
+
+| ms, at one gateway, without a fault | limit | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|---|---|
+| `viewport`, typical | 10 | 11 | 11 | 11 | 4, 0, 3, 1 | |
+| `viewport`, slowest 1% | 30 | 57 | 64 | 64 | | 15, 16, 13, 15 |
+| wide queries, typical | 15 | 27 | 43 | 69 | 6, 3, 5, 2 | 9, 26, 8, 13 |
+| wide queries, slowest 1% | 60 | 59 | 159 | 533 | 8, 19, 15, 16 | 9, 146, 57, 279 |
+
+The idlest 90% of the workers spent 45% of their core in Java and 6% in tunnels and other programs, lost 3% to the host, and were idle for 45%. The busiest was idle for 25%, and none was last in over 4% of the queries.
+
+**Why the last were last.** In the slowest wide queries, one task did seven times the usual work, and shared its core meanwhile. At the client, `viewport` and the feed missed their targets in bursts, with a p99 of 0.09 to 0.28 s and 0.29 to 0.46 s.
+The two worst bursts came while a host took half of one gateway's cores. That gateway's statements then spent 1.2 to 1.5 s on getting a snapshot, and under 0.3 s at the committer.
+
+| longest wait, s | `viewport` | other queries | feed | corrections | who was last |
+|---|--:|--:|--:|--:|---|
+| allowed | 5 | 5 | 5 | 5 | |
+| no fault | 0.25 | 0.7 | 0.8 | 0.7 | |
+| the committer is cut off for 30 s † | 0.6 | 1.1 | 1.4 | 1.1 | |
+| a worker is destroyed | 0.6 | 1.4 | 0.9 | 1.0 | |
+| it is rebuilt | 0.5 | **6.1** | 1.0 | 1.9 | its two mirrors, in 84% of the queries |
+| a zone is cut off for 40 s † | **6.0** | **16.4** | 2.4 | 0.8 | the one warm mirror of that group, in 81% |
+| the cut heals | 4.2 | **7.0** | 3.3 | 3.5 | the returning gateway deposed a healthy committer, by a verdict that was 33 s old |
+| a zone loses power † | 0.3 | 2.5 | 0.8 | 0.6 | |
+| it starts again | 0.4 | **5.0** | 1.6 | 1.2 | a few groups, for the remaining 85 s |
+
+† These leave out the fault's first five seconds. The client [had no failover yet](peak-under-faults.md), so 152 requests failed with their gateway, and others waited for it for up to 61 s.
+
+Only the minute of the destroyed worker came near twice the targets. So a lost mirror is cheap, and **a cold or catching-up one is dear**: it helps late, and costs its mirrors more than its absence did.
+Afterwards, 40 analysts with joins that nobody tuned for got 15.8 queries a second, with a p99 of 13.9 s. A typical wide one cost 3.5 s of CPU, and its last task three times the usual.
+
 ## What stands in the way
 
 | | the measurement | what to try |
