@@ -32,6 +32,9 @@ final class Overlaps {
   /** So many pairs take about a second. */
   private static final long MOST_PAIRS = 20_000_000;
 
+  /** The index of so many takes about 60 MB. */
+  private static final int MOST_SHAPES = 750_000;
+
   private Overlaps() {}
 
   /**
@@ -39,7 +42,7 @@ final class Overlaps {
    * parts of the whole work that queries are expected to spend on the rows, and add up to under 1.
    */
   static Sample of(Sample rows) {
-    Sample pairs = count(rows.shapes());
+    Sample pairs = count(rows.thinned(MOST_SHAPES).shapes());
     return pairs.times(PAIR_WEIGHT / Math.max(1, PAIR_WEIGHT * pairs.weight() + rows.weight()));
   }
 

@@ -86,6 +86,27 @@ class EquitableSplitTest {
         .isLessThan(1e-3);
   }
 
+  @Test
+  void testShapesBeyondAnyMapAreStillPlaced() {
+    double most = Double.MAX_VALUE;
+    double endless = Double.POSITIVE_INFINITY;
+    List<Sample.Shape> shapes = heaps(4);
+    for (Box box :
+        List.of(
+            new Box(most / 2, most / 2, most, most),
+            new Box(-endless, -endless, endless, endless),
+            new Box(0, 0, endless, 1),
+            new Box(5e6, 5e6, 5e6, 5e6))) {
+      shapes.add(new Sample.Shape(box, 40, 1));
+    }
+
+    Layout layout = Clouds.placed(with(shapes), Placement.REPLICAS * REGIONS);
+
+    assertThat(fullestOverMean(layout, POINTS)).isLessThan(1.15);
+    assertThat(Overlaps.of(with(shapes)).weight())
+        .isCloseTo(Overlaps.of(with(heaps(4))).weight(), withinPercentage(5));
+  }
+
   /** There are far more pairs than it visits. */
   @Test
   void testDeepHeapsAreEstimatedFromSomeOfTheirShapes() {

@@ -27,7 +27,7 @@ public final class BackgroundThrottle implements Runnable {
   private long lastLook;
 
   /** The time for work that its rests have earned, less the work that it has done. */
-  private long creditNanos;
+  private long creditNanos = SLICE_NANOS;
 
   /** For at least a third of the time. */
   public BackgroundThrottle(BooleanSupplier coresAreBusy) {
