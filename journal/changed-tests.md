@@ -574,10 +574,10 @@ That compares one run of ea273109 with seven later ones, from adb9e261 on. Nobod
 
 ## Connectors
 
-Nobody else has judged these yet.
-
 - `faults/cases/try-statements` expected 0A000 for a parameter with `DEFAULT 1`, which now works. It expects the same for `DEFAULT random()`.
-- `KnownDifferences`: stricter. It no longer excuses a refused line of one point.
+  **An independent check found it as strict,** for the promise as the manual now has it. The old line could not stay, since constant defaults are a feature. The new one tries the nearest thing that is still refused, and the transcript `connectors.sql` compares what is allowed with PostgreSQL. The trial of P125 and P126 held in one run, with 22 checks; the program's other trials were not run.
+- `KnownDifferences`: stricter. It no longer excuses a refused line of one point. Nobody else has judged this.
+
 ## The scaling law without chance
 
 The section on two questions of the scaling law is outdated by [scaling-law.md](scaling-law.md). The test has the same questions, sizes and bound. No limit rose, and nearly all fell; that of `far_from_any_burn` is 1.5.
@@ -586,4 +586,14 @@ The section on two questions of the scaling law is outdated by [scaling-law.md](
 - The tiles are placed once from a sample, and do not move. The limits also hold on four other layouts.
 - A question for which a task was sent again is asked again, up to three times, whatever its counters were. The last run counts. That happened once in six runs, at a load of 250.
 - `random_23` need no longer break the law, since it is mended.
+
+**An independent check found it stricter for a first run, and blind to later ones.** It read the code and the logs of eight runs, and did not run the test.
+
+- No limit stands higher than at f2506047 or ea273109, which have the same list. Of their 53, two are the same (`random_18` and `random_32`), 45 are lower and six are gone. The bound and the questions are the same. f2506047 also asked a question again whenever it was over its limit, and took that warmer run; this test never does.
+- A limit is a share of the small cluster's counter, which is greater without rims. So the kilobytes that may pass were compared too, between one run of the old test and one of the new. For 66 of 78 questions they are lower, or within 5%. For the other twelve they are up to 30% higher (`random_32`'s memory, `range_by_species`'s memory, `random_18`'s bytes).
+- It no longer sees anything that grows only with rims: reading them, or catching up on their changes. `RimsTest` shows that a warm join asks no neighbour, but at one size only, and a worker's rims are limited to a sixteenth of its heap. Nor does it see a bad layout by the balancer, or how a task's own calls choose among mirrors.
+- It does not see a retry that a larger cluster causes only at the first asking. That question's counters then come from a second run, with giants and indexes already cached, so not every counter is that of a first run.
+- It can still fail by chance, though that is unlikely. A retry in the small cluster makes its counter warm and the bound lower, and the fourth asking counts even if it had a retry. In the four runs on the test's layout, no share varied by more than 0.2, none came above 68% of its limit, and one of 624 askings was repeated.
+- 32 of the 47 listed questions stayed under the bound in the last three runs. Their limits leave room for a change of placement, and would hide a growth of half or more.
+
 **`ShapeSweepTest` leaves out the functions of rasters**, which are new. `RastersAgainstPostgisTest` compares those, and fails if one of them is in none of its queries. `BackupTest` has one more column, a raster.
