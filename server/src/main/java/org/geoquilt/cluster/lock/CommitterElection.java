@@ -54,6 +54,9 @@ public final class CommitterElection {
   /** A gateway that takes longer to read and write the catalog would commit no better itself. */
   private static final Duration PROMPT_CATALOG = Duration.ofMillis(250);
 
+  /** Such a gateway deposes a silent committer only after so many challenges in a row. */
+  private static final int SLOW_CHALLENGES = 4;
+
   private static final int MAX_KEEPERS_TRIED = 5;
 
   /** Why a gateway wants another committer. */
@@ -83,6 +86,10 @@ public final class CommitterElection {
 
   private volatile long restrainedUntil = System.nanoTime();
   private volatile long toleratesUnfitUntil = System.nanoTime();
+
+  // These two are guarded by electing.
+  private long lastChallengeEnded = System.nanoTime();
+  private int slowChallenges;
 
   /** Whether it was deposed, and no other keeper has answered it since. */
   private volatile boolean awaitsSuccessor;
@@ -214,25 +221,26 @@ public final class CommitterElection {
   Optional<Answer> call(LockProtocol.Operation operation) {
     for (int tried = 0; tried < MAX_KEEPERS_TRIED; tried++) {
       LockKeeperTerm term = current;
-      Optional<LockProtocol.Reply> reply = send(term, operation);
+      long deadline = System.nanoTime() + REPEAT_LIMIT.toNanos();
+      Optional<LockProtocol.Reply> reply = send(term, operation, deadline);
       if (reply.isPresent() && !(reply.get() instanceof LockProtocol.NotKeeper)) {
         outOfReach = null;
         return Optional.of(new Answer(term, reply.get()));
-      } else if (!tryReplace(
-          term, reply.isEmpty() ? Cause.FAILED_CALL : Cause.VACANCY, Runnable::run)) {
+      }
+      Cause ofSilence = System.nanoTime() - deadline > 0 ? Cause.FAILED_CALL : Cause.VERDICT;
+      if (!tryReplace(term, reply.isEmpty() ? ofSilence : Cause.VACANCY, Runnable::run)) {
         break;
       }
     }
     return Optional.empty();
   }
 
-  private Optional<LockProtocol.Reply> send(LockKeeperTerm term, LockProtocol.Operation operation) {
+  private Optional<LockProtocol.Reply> send(LockKeeperTerm term, LockProtocol.Operation operation, long deadline) {
     LockProtocol.Call call = new LockProtocol.Call(term.number(), self, operation);
     if (term.equals(LockKeeperTerm.NONE) || term.gateway().equals(self)) {
       return Optional.of(answer(call));
     }
     // The keeper knows a repeated or late message by its numbers.
-    long deadline = System.nanoTime() + REPEAT_LIMIT.toNanos();
     while (true) {
       Optional<LockProtocol.Reply> reply =
           monitor.callByAnyRoute(
@@ -278,11 +286,12 @@ public final class CommitterElection {
           return false;
         } else {
           LockKeeperTerm next = new LockKeeperTerm(catalog.newId(), self);
-          if (System.nanoTime() - began > PROMPT_CATALOG.toNanos()) {
-            toleratesUnfitUntil = System.nanoTime() + PAUSE_BETWEEN_UNFIT.toNanos();
-          }
+          boolean mustAskAgain = noteChallenge(began);
           // The catalog may have been away for a while, and have held up the committer too.
-          if (stillHolds(cause, failed)) {
+          if (!(mustAskAgain && cause == Cause.VERDICT) && stillHolds(cause, failed)) {
+            if (cause != Cause.VACANCY) {
+              LOG.info("{} challenges {}, which is {}", self, failed.gateway(), monitor.verdictOn(failed.gateway()));
+            }
             elected = succeed(stored, next);
           }
         }
@@ -302,6 +311,19 @@ public final class CommitterElection {
       case FAILED_CALL -> !monitor.distrustsSilence() || deservesDeposing(failed);
       case VERDICT -> deservesDeposing(failed);
     };
+  }
+
+  /** Returns whether this gateway has just been too slow itself to judge another by one verdict. */
+  private boolean noteChallenge(long began) {
+    boolean followsTheLast = began - lastChallengeEnded < PROMPT_CATALOG.toNanos();
+    lastChallengeEnded = System.nanoTime();
+    if (lastChallengeEnded - began <= PROMPT_CATALOG.toNanos()) {
+      slowChallenges = 0;
+      return false;
+    }
+    toleratesUnfitUntil = lastChallengeEnded + PAUSE_BETWEEN_UNFIT.toNanos();
+    slowChallenges = followsTheLast ? slowChallenges + 1 : 1;
+    return slowChallenges < SLOW_CHALLENGES;
   }
 
   /** One that is only unfit to commit still keeps the locks. */
