@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.Parser;
@@ -14,8 +16,8 @@ import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**
- * Reads the immutable chunks of versions. It can read those of some tables ahead, level by level,
- * so that a commit to any few tables costs its readers two round trips. Thread-safe.
+ * Reads the immutable chunks of versions. It can read those of some tables ahead, level by level.
+ * With the root's hints, a few commits to a few tables cost their readers one round trip. Thread-safe.
  */
 final class ChunkReader {
   /** This bounds the memory of one level. The rest are read one by one. */
@@ -40,23 +42,30 @@ final class ChunkReader {
     return EntryFormat.decode(pathOf(id), entry.data(), type);
   }
 
-  /** Decodes something, with the chunks of these tables at hand that are not decoded yet. */
-  <T> T readingAhead(Stream<Long> tables, LongPredicate isDecoded, Supplier<T> decode) {
+  /**
+   * Decodes something, with the chunks at hand that are not decoded yet: those of these tables, and
+   * the recent ones.
+   */
+  <T> T readingAhead(
+      Stream<Long> tables, List<Long> recent, LongPredicate isDecoded, Supplier<T> decode) {
     List<Long> indexes = wanted(tables, isDecoded);
-    List<Long> runs = List.of();
+    Set<Long> fetched = new LinkedHashSet<>(indexes);
+    fetched.addAll(wanted(recent.stream(), isDecoded));
     try {
-      fetch(indexes);
-      runs =
+      fetch(List.copyOf(fetched));
+      List<Long> runs =
           wanted(
               indexes.stream()
+                  .filter(id -> !isDecoded.test(id))
                   .flatMap(
                       id ->
                           read(id, CatalogProto.TableIndex.parser()).getChangeRunsList().stream()),
-              isDecoded);
+              isDecoded.or(fetched::contains));
+      fetched.addAll(runs);
       fetch(runs);
       return decode.get();
     } finally {
-      Stream.concat(indexes.stream(), runs.stream()).forEach(ahead::remove);
+      fetched.forEach(ahead::remove);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -7,43 +9,60 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**
  * What every statement needs of the catalog, read in one round trip: the head, and the stamp of the
- * {@link UserStore}. The read is repeated only when this client has since learned of a later
- * transaction. So it is as fresh as the client's last write or catch-up.
+ * {@link UserStore}. Thread-safe.
  */
 final class HeadAndStamp {
   private static final List<String> PATHS = List.of(CatalogEntries.HEAD, UserStore.STAMP);
 
-  private record Result(
-      Optional<MetadataStore.Position> before, CatalogProto.Root head, Optional<String> stamp) {}
+  /**
+   * A reading that shows all that had ended when its caller arrived.
+   *
+   * @param arrival the caller's place among all
+   */
+  private record Result(long arrival, MetadataStore.Reading reading) {}
 
   private final MetadataStore store;
   private final VersionReader versions;
-  private volatile Result last;
+  private final AtomicLong arrivals = new AtomicLong();
+
+  /** That of the latest arrival, so that it shows all that any earlier caller must see. */
+  private final AtomicReference<Result> last = new AtomicReference<>();
 
   HeadAndStamp(MetadataStore store, VersionReader versions) {
     this.store = store;
     this.versions = versions;
   }
 
-  /** Returns the head. It is for one thread at a time, so that the stamp never goes back. */
-  CatalogProto.Root readHead() {
-    Optional<MetadataStore.Position> now = store.position();
-    if (last == null || now.isEmpty() || !now.equals(last.before)) {
-      long seen = versions.highestSeen();
-      List<Optional<MetadataStore.Entry>> read = store.readAll(PATHS);
-      MetadataStore.Entry head = read.getFirst().orElseThrow(VersionReader::noCatalog);
-      var root = CatalogEntries.decode(CatalogEntries.HEAD, head, CatalogProto.Root.parser());
-      last =
-          new Result(
-              now,
-              VersionReader.notBefore(seen, root).value(),
-              read.getLast().map(UserStore::stampIn));
-    }
-    return last.head;
+  /** Returns a head that shows every commit that ended before this call, if that needs no write. */
+  Optional<CatalogProto.Root> tryReadLatest() {
+    long arrival = arrivals.incrementAndGet();
+    long seen = versions.highestSeen();
+    return store
+        .tryReadLatest(PATHS, Optional.ofNullable(last.get()).map(Result::reading))
+        .map(reading -> note(arrival, seen, reading));
   }
 
-  /** Returns the stamp that was read with the last head. Any thread may ask. */
+  /** Does the same by a transaction, after which reads see all that came before. */
+  CatalogProto.Root readAfter(Runnable transaction) {
+    long arrival = arrivals.incrementAndGet();
+    transaction.run();
+    long seen = versions.highestSeen();
+    return note(arrival, seen, new MetadataStore.Reading(store.position(), store.readAll(PATHS)));
+  }
+
+  private CatalogProto.Root note(long arrival, long seen, MetadataStore.Reading reading) {
+    MetadataStore.Entry entry = reading.entries().getFirst().orElseThrow(VersionReader::noCatalog);
+    var head = CatalogEntries.decode(CatalogEntries.HEAD, entry, CatalogProto.Root.parser());
+    VersionReader.notBefore(seen, head);
+    last.updateAndGet(
+        old -> old != null && old.arrival > arrival ? old : new Result(arrival, reading));
+    return head.value();
+  }
+
+  /** Returns a stamp that shows every change that ended before any finished read began. */
   Optional<String> stamp() {
-    return Optional.ofNullable(last).flatMap(Result::stamp);
+    return Optional.ofNullable(last.get())
+        .flatMap(result -> result.reading.entries().getLast())
+        .map(UserStore::stampIn);
   }
 }

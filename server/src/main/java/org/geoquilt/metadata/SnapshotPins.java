@@ -1,5 +1,10 @@
 package org.geoquilt.metadata;
 
+import com.google.common.base.Throwables;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
 import com.google.common.collect.TreeMultiset;
 import java.util.HashSet;
 import java.util.Optional;
@@ -20,8 +25,10 @@ import org.geoquilt.runtime.Checkpoint;
  * whoever reads the head and then the entries either sees this entry, or saw a head no newer than
  * the one pinned. A busy gateway leaves the open end in place as a low-water mark, and advances it
  * in the background. Its pins then write nothing: the store catches up, which makes the read of the
- * head linearizable. If it cannot, writing the entry does the same. All who arrive during one such
- * round share the next.
+ * head linearizable. If it cannot, writing the entry does the same.
+ *
+ * <p>A few such rounds run at once, so that a pin seldom waits for one that began too early for it.
+ * All who arrive while no more may begin share the next. See journal/pins-in-one-round-trip.md.
  */
 final class SnapshotPins {
   private static final long NONE = Long.MAX_VALUE;
@@ -33,17 +40,39 @@ final class SnapshotPins {
   private final VersionReader versions;
   private final String path = CatalogEntries.path(CatalogEntries.PINS, UUID.randomUUID());
 
-  /** Held for a whole round. Fair, so that nobody waits for more than two. */
+  /** With 160 pins a second, so many are enough for round trips of 25 ms. */
+  static final int ROUNDS_AT_ONCE = 8;
+
+  /** It is fair, so that nobody waits for more than the rounds that are under way. */
+  private final Semaphore rounds = new Semaphore(ROUNDS_AT_ONCE, true);
+
+  /** Held while the entry is written. */
   private final ReentrantLock writing = new ReentrantLock(true);
 
+  /** The versions that are being read, each for all the rounds that have found it. */
+  private final Map<CatalogProto.Root, CompletableFuture<Snapshot>> loading = new ConcurrentHashMap<>();
+
   private final TreeMultiset<Long> held = TreeMultiset.create();
+
+  /** For each round under way, a version that its head will not be older than. */
+  private final TreeMultiset<Long> floors = TreeMultiset.create();
+
+  /** The store's entry covers all versions from this one on, even while it is being replaced. */
+  private long coveredFrom = NONE;
+
+  /** The session in which it does. */
+  private long coveringSession;
+
+  /** Whether the last round had to write. Rounds then run one at a time, and share their writes. */
+  private volatile boolean needsWrites;
+
   private Round next = new Round();
   private Published published = new Published(entry(NONE), 0);
 
   private final HeadAndStamp latest;
 
   /** Whether the store has caught up without a write since the entry was last maintained. */
-  private boolean keepsOpenEnd;
+  private volatile boolean keepsOpenEnd;
 
   private record Published(CatalogProto.Pins entry, long session) {}
 
@@ -93,7 +122,8 @@ final class SnapshotPins {
   }
 
   private void lead(Round round) {
-    writing.lock();
+    int permits = needsWrites ? ROUNDS_AT_ONCE : 1;
+    rounds.acquireUninterruptibly(permits);
     try {
       // Others wait for this round, so it must not end with its leader's cancellation.
       Checkpoint.during(
@@ -103,7 +133,7 @@ final class SnapshotPins {
             return null;
           });
     } finally {
-      writing.unlock();
+      rounds.release(permits);
       closeToNewcomers(round);
       round.ended.complete(null);
     }
@@ -117,12 +147,12 @@ final class SnapshotPins {
     writing.lock();
     try {
       // The write makes the reads that follow it linearizable.
-      publish(entry(NONE));
+      publish(NONE);
       long head = versions.head().value().getVersion();
       if (version > head || !anywhere(head).includes(version)) {
         return Optional.empty();
       }
-      publish(entry(version));
+      publish(version);
       Snapshot snapshot =
           versions.load(versions.root(version).orElseThrow(VersionReader::forgotten)).snapshot();
       synchronized (this) {
@@ -149,33 +179,63 @@ final class SnapshotPins {
 
   private void run(Round round) {
     closeToNewcomers(round);
+    long floor;
+    long session;
+    synchronized (this) {
+      floor = versions.highestSeen();
+      floors.add(floor);
+      session = coveredFrom <= floor ? coveringSession : 0;
+    }
     try {
-      boolean caughtUp = entries.store().tryCatchUp();
-      keepsOpenEnd |= caughtUp;
-      if (!caughtUp || !coversAllFrom(versions.highestSeen())) {
-        publish(entry(versions.highestSeen()));
-      }
-      round.snapshot = versions.load(latest.readHead()).snapshot();
+      round.snapshot = load(readHead(floor, session));
       synchronized (this) {
         held.add(round.snapshot.version(), round.waiting);
       }
     } catch (RuntimeException e) {
       round.failure = e;
+    } finally {
+      synchronized (this) {
+        floors.remove(floor);
+      }
     }
   }
 
-  private boolean coversAllFrom(long version) {
-    return published != null
-        && published.entry.getAllFrom() <= version
-        && published.session != 0
-        && published.session == entries.store().session();
+  /** The session is that in which the entry covered the floor before this call, or 0. */
+  private CatalogProto.Root readHead(long floor, long session) {
+    Optional<CatalogProto.Root> head = latest.tryReadLatest();
+    needsWrites = head.isEmpty();
+    if (head.isPresent()) {
+      keepsOpenEnd = true;
+    }
+    return head.filter(_ -> session != 0 && session == entries.store().session())
+        .orElseGet(() -> latest.readAfter(() -> publish(floor)));
+  }
+
+  private Snapshot load(CatalogProto.Root head) {
+    CompletableFuture<Snapshot> own = new CompletableFuture<>();
+    CompletableFuture<Snapshot> other = loading.putIfAbsent(head, own);
+    Snapshot shared = other == null ? null : other.join();
+    if (shared != null) {
+      return shared;
+    }
+    Snapshot loaded = null;
+    try {
+      loaded = versions.load(head).snapshot();
+      return loaded;
+    } finally {
+      // After a failure, each of the others finds its own error.
+      loading.remove(head, own);
+      own.complete(loaded);
+    }
   }
 
   private synchronized void release(long version) {
     held.remove(version);
   }
 
-  private synchronized CatalogProto.Pins entry(long allFrom) {
+  /** No entry leaves out what a round that is under way may find. */
+  private synchronized CatalogProto.Pins entry(long wantedFrom) {
+    long allFrom = floors.isEmpty() ? wantedFrom : Math.min(wantedFrom, floors.firstEntry().getElement());
     CatalogProto.Pins.Builder entry = CatalogProto.Pins.newBuilder().setAllFrom(allFrom);
     for (long version : held.elementSet().headSet(allFrom)) {
       if (entry.getVersionsCount() == MOST_LISTED) {
@@ -187,11 +247,25 @@ final class SnapshotPins {
     return entry.setFloor(entry.getVersionsCount() > 0 ? entry.getVersions(0) : allFrom).build();
   }
 
-  private void publish(CatalogProto.Pins entry) {
-    long owner = published == null ? 0 : published.session;
-    // Until the write is known to be done, the metadata store may hold either entry.
-    published = null;
-    published = new Published(entry, entries.putEphemeral(path, entry, owner));
+  private void publish(long allFrom) {
+    writing.lock();
+    try {
+      CatalogProto.Pins entry;
+      synchronized (this) {
+        entry = entry(allFrom);
+        coveredFrom = Math.max(coveredFrom, entry.getAllFrom());
+      }
+      long owner = published == null ? 0 : published.session;
+      // Until the write is known to be done, the metadata store may hold either entry.
+      published = null;
+      published = new Published(entry, entries.putEphemeral(path, entry, owner));
+      synchronized (this) {
+        coveredFrom = entry.getAllFrom();
+        coveringSession = published.session;
+      }
+    } finally {
+      writing.unlock();
+    }
   }
 
   /**
@@ -202,12 +276,13 @@ final class SnapshotPins {
       return;
     }
     try {
-      CatalogProto.Pins entry = entry(keepsOpenEnd ? versions.highestSeen() : NONE);
+      long allFrom = keepsOpenEnd ? versions.highestSeen() : NONE;
+      CatalogProto.Pins entry = entry(allFrom);
       keepsOpenEnd = false;
       if (published == null
           || !published.entry.equals(entry)
           || (entry.getFloor() != NONE && published.session != entries.store().session())) {
-        publish(entry);
+        publish(allFrom);
       }
     } finally {
       writing.unlock();

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
@@ -108,7 +109,16 @@ final class VersionReader {
     // A table that is listed in a chunk of its page is read only when that page is.
     Stream<Long> tables =
         root.getPagesList().stream().flatMap(page -> page.getTablesList().stream());
-    return reader.readingAhead(tables, decoded::containsKey, () -> load(root, known));
+    Set<Long> knownPages =
+        Stream.ofNullable(known)
+            .flatMap(version -> version.root().getPagesList().stream())
+            .map(CatalogProto.Page::getChunk)
+            .collect(Collectors.toSet());
+    return reader.readingAhead(
+        tables,
+        root.getRecentList(),
+        id -> decoded.containsKey(id) || knownPages.contains(id),
+        () -> load(root, known));
   }
 
   private CatalogVersion load(CatalogProto.Root root, CatalogVersion known) {

@@ -53,7 +53,11 @@ final class VersionWriter {
   /** A longer page has a chunk of its own, so that the root stays small. */
   private static final int MOST_OBJECTS_IN_ROOT = 4;
 
+  /** So many chunks cover a few seconds of a feed into two tables. */
+  private static final int MOST_RECENT = 12;
+
   private final List<StoreOperation> operations = new ArrayList<>();
+  private final List<Long> written = new ArrayList<>();
   private final CatalogVersion version;
 
   /** The first version. */
@@ -79,6 +83,7 @@ final class VersionWriter {
                 pages.get(number).chunkIds().forEach(kept::add);
               }
             });
+    List<Long> recent = new ArrayList<>(written);
     ChunkedEntry<Layout, Tile> layout = base.layout();
     if (!layout.value().equals(next.layout())) {
       layout.chunkIds().forEach(dropped::add);
@@ -106,6 +111,9 @@ final class VersionWriter {
             .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
             .addAllDropped(Sets.difference(dropped, kept));
     history.ifPresent(stored -> root.setHistory(stored.id()));
+    recent.addAll(base.root().getRecentList());
+    recent.removeAll(Sets.difference(dropped, kept));
+    root.addAllRecent(Iterables.limit(recent, MOST_RECENT));
     version =
         CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout, history);
   }
@@ -241,6 +249,7 @@ final class VersionWriter {
 
   private long storeChunk(MessageLite value) {
     long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    written.add(id);
     operations.add(
         new StoreOperation.Create(
             CatalogEntries.path(CatalogEntries.CHUNKS, id), CatalogEntries.encode(value), false));

@@ -96,7 +96,7 @@ class CommitStateTest {
   }
 
   @Test
-  void testPinReadsAFewChangedTablesLevelByLevel() {
+  void testPinReadsAFewChangedTablesAtOnce() {
     other.users().bootstrap(() -> ScramVerifier.of("password"));
     committer.pin().close();
     committer.users().refreshAfterPin();
@@ -120,7 +120,7 @@ class CommitStateTest {
 
     assertThat(calls)
         .filteredOn(call -> call.startsWith("read"))
-        .containsExactly("readAll", "readEach", "readEach");
+        .containsExactly("readAll", "readEach");
   }
 
   @Test

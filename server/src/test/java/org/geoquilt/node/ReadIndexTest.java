@@ -59,8 +59,8 @@ class ReadIndexTest {
     assertThat(index.read()).isEmpty();
   }
 
-  private void answer(int number, long epoch, long lastProposed) {
-    reachable.put(Coordinator.name(number), new Standing(number, 3, epoch, lastProposed));
+  private void answer(int number, long epoch, long lastCommitted) {
+    reachable.put(Coordinator.name(number), new Standing(number, 3, epoch, lastCommitted));
   }
 
   private static long transaction(long epoch, int counter) {

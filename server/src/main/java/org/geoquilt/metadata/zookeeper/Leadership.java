@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import org.apache.zookeeper.server.util.ZxidUtils;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -15,15 +16,32 @@ public final class Leadership extends Leader {
   private final Set<Integer> joined = ConcurrentHashMap.newKeySet();
 
   private final LeaderZooKeeperServer server;
+  private volatile long committed;
 
   Leadership(QuorumPeer self, LeaderZooKeeperServer server) throws IOException {
     super(self, server);
     this.server = server;
   }
 
-  /** The last transaction that it has numbered. None that it has committed comes after that. */
-  public long lastAssigned() {
-    return server.getZxid();
+  /**
+   * The last transaction that any server can have applied in this term, or the term's beginning. A
+   * reader need not wait for those that are only proposed.
+   */
+  public long lastCommitted() {
+    return Math.max(committed, ZxidUtils.makeZxid(ZxidUtils.getEpochFromZxid(server.getZxid()), 0));
+  }
+
+  /** Every transaction passes here before any server, this one too, is told to apply it. */
+  @Override
+  public void commit(long transaction) {
+    committed = transaction;
+    super.commit(transaction);
+  }
+
+  @Override
+  public void commitAndActivate(long transaction, long designatedLeader) {
+    committed = transaction;
+    super.commitAndActivate(transaction, designatedLeader);
   }
 
   /** Every follower passes here before it is sent anything. */

@@ -28,6 +28,9 @@ public interface MetadataStore extends AutoCloseable {
   /** A place in the order of transactions. A recovery may reuse one, but never in one session. */
   record Position(long session, long transaction) {}
 
+  /** Some entries as they were at a position, or later. The position is empty if it is not known. */
+  record Reading(Optional<Position> position, List<Optional<Entry>> entries) {}
+
   enum Outcome {
     APPLIED,
     REFUSED,
@@ -58,6 +61,21 @@ public interface MetadataStore extends AutoCloseable {
    */
   default boolean tryCatchUp() {
     return false;
+  }
+
+  /**
+   * Does as {@link #tryCatchUp} and then {@link #readAll}, in as few round trips as it can.
+   *
+   * @param earlier a reading of the same paths, which is returned if nothing has happened since
+   */
+  default Optional<Reading> tryReadLatest(List<String> paths, Optional<Reading> earlier) {
+    if (!tryCatchUp()) {
+      return Optional.empty();
+    }
+    Optional<Position> now = position();
+    return earlier
+        .filter(reading -> now.isPresent() && now.equals(reading.position()))
+        .or(() -> Optional.of(new Reading(now, readAll(paths))));
   }
 
   /**

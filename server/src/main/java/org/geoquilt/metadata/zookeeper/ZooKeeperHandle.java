@@ -1,5 +1,13 @@
 package org.geoquilt.metadata.zookeeper;
 
+import org.apache.zookeeper.proto.RequestHeader;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.MultiOperationRecord;
+import org.apache.zookeeper.MultiResponse;
+import com.google.common.collect.Lists;
+import java.util.List;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -24,11 +32,6 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 @SuppressWarnings("try")
 final class ZooKeeperHandle extends ZooKeeper {
-
-  /** The pauses between polls double from this, and come to about 60 ms in all. */
-  private static final long FIRST_PAUSE = Duration.ofMillis(1).toNanos();
-
-  private static final int MOST_POLLS = 7;
 
   /**
    * The client gives its session up after four thirds of the timeout without a server, and no
@@ -65,27 +68,20 @@ final class ZooKeeperHandle extends ZooKeeper {
     return cnxn.getLastZxid();
   }
 
-  /** Asks for a read index, and returns whether this session's server soon got that far. */
-  boolean catchUp(Supplier<OptionalLong> readIndex) {
-    long seen = lastSeen();
-    long index = readIndex.get().orElse(-1);
-    // Only the leader of this session's own history is believed, and a write settles all else.
-    if (index < seen || ZxidUtils.getEpochFromZxid(index) != ZxidUtils.getEpochFromZxid(seen)) {
-      return false;
+  /**
+   * Reads some entries in one request, and returns the last transaction that its server had then
+   * applied. The client's own methods do not tell that.
+   */
+  long read(List<String> paths, MultiResponse results) throws KeeperException, InterruptedException {
+    ReplyHeader reply =
+        cnxn.submitRequest(
+            new RequestHeader(0, ZooDefs.OpCode.multiRead),
+            new MultiOperationRecord(Lists.transform(paths, Op::getData)),
+            results,
+            null);
+    if (reply.getErr() != 0) {
+      throw KeeperException.create(KeeperException.Code.get(reply.getErr()));
     }
-    try {
-      for (int poll = 0; poll < MOST_POLLS && lastSeen() < index; poll++) {
-        if (poll > 0) {
-          LockSupport.parkNanos(FIRST_PAUSE << (poll - 1));
-        }
-        exists("/", false);
-      }
-    } catch (KeeperException _) {
-      return false;
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
-    return lastSeen() >= index;
+    return reply.getZxid();
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import org.apache.zookeeper.MultiResponse;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -73,6 +74,7 @@ public final class ZooKeeperStore implements MetadataStore {
   private volatile boolean stalled;
 
   private final AtomicBoolean probing = new AtomicBoolean();
+  private final LatestReads latestReads = new LatestReads();
   private volatile Supplier<OptionalLong> readIndex = OptionalLong::empty;
   private ZooKeeperHandle handle;
   private boolean closed;
@@ -173,14 +175,45 @@ public final class ZooKeeperStore implements MetadataStore {
 
   @Override
   public boolean tryCatchUp() {
+    Reading seen = new Reading(position(), List.of());
+    return tryReadLatest(List.of("/"), Optional.of(seen)).isPresent();
+  }
+
+  @Override
+  public Optional<Reading> tryReadLatest(List<String> paths, Optional<Reading> earlier) {
     ZooKeeperHandle current = handle();
-    return isOnline(current) && current.catchUp(readIndex);
+    return isOnline(current)
+        ? latestReads.read(readIndex, position(current), earlier, () -> tryRead(current, paths))
+        : Optional.empty();
+  }
+
+  private Optional<Reading> tryRead(ZooKeeperHandle current, List<String> paths) {
+    return watchdog.during(
+        () -> {
+          try {
+            MultiResponse results = new MultiResponse();
+            long transaction = current.read(paths, results);
+            return Optional.of(
+                new Reading(
+                    Optional.of(new Position(current.getSessionId(), transaction)),
+                    entriesOf(results.getResultList())));
+          } catch (KeeperException _) {
+            return Optional.empty();
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+          }
+        });
+  }
+
+  private static Position position(ZooKeeperHandle current) {
+    return new Position(current.getSessionId(), current.lastSeen());
   }
 
   @Override
   public Optional<Position> position() {
     ZooKeeperHandle current = handle();
-    return Optional.of(new Position(current.getSessionId(), current.lastSeen()))
+    return Optional.of(position(current))
         .filter(_ -> isOnline(current));
   }
 
