@@ -545,9 +545,11 @@ A second reader, who wrote none of these changes, judged them beside [a check of
 | `PlacesTest` | It fills 64 places in place of 32, as a gateway now has. | It is as strict. |
 | `ScalingLawTest` | It asks `parcel_share_protected` and `far_from_any_burn` first, twice each, and takes the greater of each counter. The second's limit is 3 in place of 2. | **That limit is looser,** and an independent check advised against it. The order is [explained below](#two-questions-of-the-scaling-law). |
 
-## Loads across a forced recovery
+## Loads across a forced recovery, and pins
 
 `EpochValidatorTest.testLoadThatHasSeenALostVersionIsRefused` went with the check that it tested. `OtherHistoriesTest` has the same case, with no later commits, through a real `EpochCommitter`, and five more.
+
+`CommitStateTest.testPinReadsAFewChangedTablesLevelByLevel` is now `...AtOnce`, and allows one read fewer.
 
 ## Two questions of the scaling law
 

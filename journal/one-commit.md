@@ -78,4 +78,4 @@ A load that had had eight such verdicts committed by itself. So after three or f
 Only outdated checks now count towards those eight, since a turn cures nothing else. A load stays in epochs for 64 attempts, and the feed then came back in epochs of several loads. **That did not cure the collapse.** The moves remain, and the first minute commits almost nothing.
 
 - **A wrong guess.** I took the moves for verdicts of "unfit", and let the least length of a term double. A trace then showed that none was. The commit 89c3f256, which is not in the product, has that, and also repeats a call that has only timed out. The runs of the last row had it too, and the role moved as often.
-- **Left.** A failed call should not depose a gateway that answers its probes. A token for each sender would keep one doubt from fencing the loads of other gateways.
+- **Left.** The moves have since been [stopped](bugs/starved-committer-is-deposed.md). A token for each sender would keep one doubt from fencing the loads of other gateways.

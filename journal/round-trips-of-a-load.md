@@ -42,9 +42,10 @@ So it gains a tenth, and the floor of 5 ms is still far off. Its round trips are
 ## What stands in the way
 
 - **The pacing** is half of what remains: a load waits 27 ms on average and 55 at most. A shorter interval costs every worker more syncs, and every query more segments.
-- **Two pins and a lock.** The second pin checks rights before the commit, and a `COPY` asks the keeper for its table's lock. Moving the check into the epoch would save about 10 ms, but the committer would have to know every change of rights.
+- **Two pins and a lock.** Pins have since become [much quicker](pins-in-one-round-trip.md). The second pin checks rights before the commit, and a `COPY` asks the keeper for its table's lock. Moving the check into the epoch would save about 10 ms, but the committer would have to know every change of rights.
 - **A cutover** stops the feed once, for up to 0.7 s on 96 machines. It still decides inside its compare-and-set.
 - **The committer's CPU at 400 workers.** With 399 stand-ins for workers over real sockets, an epoch of 1,300 rows took about 58 ms of CPU, which is one core at Peak. A third was calls and their threads, a sixth the cutting of segments, and a sixth the counting of quorums. The commit itself counts the quorum again, for 3 ms; that is its safety, and stays.
+  A worker that has synced exactly its shares now counts without any arithmetic on ranges. With 399 workers and 16,384 tiles dealt at random, one count fell from 5.8 to 8.5 ms of CPU to 1.1 to 1.8, in three runs each. An epoch makes two or three.
 
 These were asked for and not built.
 

@@ -1,13 +1,13 @@
 package org.geoquilt.metadata;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.Parser;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -17,7 +17,8 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**
  * Reads the immutable chunks of versions. It can read those of some tables ahead, level by level.
- * With the root's hints, a few commits to a few tables cost their readers one round trip. Thread-safe.
+ * With the root's hints, a few commits to a few tables cost their readers one round trip.
+ * Thread-safe.
  */
 final class ChunkReader {
   /** This bounds the memory of one level. The rest are read one by one. */

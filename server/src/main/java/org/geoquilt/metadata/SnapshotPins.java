@@ -1,16 +1,14 @@
 package org.geoquilt.metadata;
 
-import com.google.common.base.Throwables;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
 import com.google.common.collect.TreeMultiset;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -50,7 +48,8 @@ final class SnapshotPins {
   private final ReentrantLock writing = new ReentrantLock(true);
 
   /** The versions that are being read, each for all the rounds that have found it. */
-  private final Map<CatalogProto.Root, CompletableFuture<Snapshot>> loading = new ConcurrentHashMap<>();
+  private final Map<CatalogProto.Root, CompletableFuture<Snapshot>> loading =
+      new ConcurrentHashMap<>();
 
   private final TreeMultiset<Long> held = TreeMultiset.create();
 
@@ -235,7 +234,8 @@ final class SnapshotPins {
 
   /** No entry leaves out what a round that is under way may find. */
   private synchronized CatalogProto.Pins entry(long wantedFrom) {
-    long allFrom = floors.isEmpty() ? wantedFrom : Math.min(wantedFrom, floors.firstEntry().getElement());
+    long allFrom =
+        floors.isEmpty() ? wantedFrom : Math.min(wantedFrom, floors.firstEntry().getElement());
     CatalogProto.Pins.Builder entry = CatalogProto.Pins.newBuilder().setAllFrom(allFrom);
     for (long version : held.elementSet().headSet(allFrom)) {
       if (entry.getVersionsCount() == MOST_LISTED) {

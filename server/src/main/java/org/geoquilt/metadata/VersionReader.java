@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.History;

@@ -23,9 +23,9 @@ import org.geoquilt.rpc.RpcMethod;
  * Raft's read index, for ZooKeeper: finds a position in the catalog's log that no commit so far has
  * passed, without a write and without relying on clocks.
  *
- * <p>The leader gives the last transaction that it has committed. A deposed leader may not know that
- * it is, so a majority must confirm its epoch. Any later leader needs one of those servers, and so
- * had committed nothing when they were asked.
+ * <p>The leader gives the last transaction that it has committed. A deposed leader may not know
+ * that it is, so a majority must confirm its epoch. Any later leader needs one of those servers,
+ * and so had committed nothing when they were asked.
  */
 final class ReadIndex {
 

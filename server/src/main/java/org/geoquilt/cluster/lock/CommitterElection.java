@@ -235,7 +235,8 @@ public final class CommitterElection {
     return Optional.empty();
   }
 
-  private Optional<LockProtocol.Reply> send(LockKeeperTerm term, LockProtocol.Operation operation, long deadline) {
+  private Optional<LockProtocol.Reply> send(
+      LockKeeperTerm term, LockProtocol.Operation operation, long deadline) {
     LockProtocol.Call call = new LockProtocol.Call(term.number(), self, operation);
     if (term.equals(LockKeeperTerm.NONE) || term.gateway().equals(self)) {
       return Optional.of(answer(call));

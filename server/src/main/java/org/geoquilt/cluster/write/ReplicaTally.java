@@ -170,10 +170,11 @@ final class ReplicaTally {
             .reduce(KeyRanges.NONE, KeyRanges::union);
     Function<String, KeyRanges> withAllParts =
         worker ->
-            hasAllShares(worker, staged, has) ? KeyRanges.ALL :
-            staged.stream()
-                .map(each -> each.part().footprint().minus(has.apply(worker, each)))
-                .reduce(touched, KeyRanges::minus);
+            hasAllShares(worker, staged, has)
+                ? KeyRanges.ALL
+                : staged.stream()
+                    .map(each -> each.part().footprint().minus(has.apply(worker, each)))
+                    .reduce(touched, KeyRanges::minus);
     Map<String, KeyRanges> known = new HashMap<>();
     Function<String, KeyRanges> complete = worker -> known.computeIfAbsent(worker, withAllParts);
     return WriteQuorum.shortfall(layout, setsAt(touched), quorum(), complete)
@@ -181,14 +182,16 @@ final class ReplicaTally {
   }
 
   /**
-   * A worker is counted only in its own tiles, so one that has its share of every part lacks nothing.
-   * It has mostly synced the very ranges that it was sent, which is much quicker to see.
+   * A worker is counted only in its own tiles, so one that has its share of every part lacks
+   * nothing. It has mostly synced the very ranges that it was sent, which is much quicker to see.
    */
   private boolean hasAllShares(
       String worker, List<StagedPart> staged, BiFunction<String, StagedPart, KeyRanges> has) {
     ReplicaState replica = stateOf(worker);
-    return staged.stream().allMatch(
-        each -> has.apply(worker, each).contains(replica.share(each.part(), assigned.get(worker))));
+    return staged.stream()
+        .allMatch(
+            each ->
+                has.apply(worker, each).contains(replica.share(each.part(), assigned.get(worker))));
   }
 
   /**

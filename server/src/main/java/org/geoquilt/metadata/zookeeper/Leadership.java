@@ -1,6 +1,5 @@
 package org.geoquilt.metadata.zookeeper;
 
-import org.apache.zookeeper.server.util.ZxidUtils;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -10,6 +9,7 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /** One server's term as ZooKeeper's leader, which remembers whom it has led, however briefly. */
 public final class Leadership extends Leader {

@@ -28,7 +28,9 @@ public interface MetadataStore extends AutoCloseable {
   /** A place in the order of transactions. A recovery may reuse one, but never in one session. */
   record Position(long session, long transaction) {}
 
-  /** Some entries as they were at a position, or later. The position is empty if it is not known. */
+  /**
+   * Some entries as they were at a position, or later. The position is empty if it is not known.
+   */
   record Reading(Optional<Position> position, List<Optional<Entry>> entries) {}
 
   enum Outcome {

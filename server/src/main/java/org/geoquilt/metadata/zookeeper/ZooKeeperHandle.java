@@ -1,28 +1,23 @@
 package org.geoquilt.metadata.zookeeper;
 
-import org.apache.zookeeper.proto.RequestHeader;
-import org.apache.zookeeper.proto.ReplyHeader;
-import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.Op;
-import org.apache.zookeeper.MultiOperationRecord;
-import org.apache.zookeeper.MultiResponse;
 import com.google.common.collect.Lists;
-import java.util.List;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.MultiOperationRecord;
+import org.apache.zookeeper.MultiResponse;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
-import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
 
 /**
  * A ZooKeeper session that knows how far it has seen. Every reply names the last transaction that
@@ -72,7 +67,8 @@ final class ZooKeeperHandle extends ZooKeeper {
    * Reads some entries in one request, and returns the last transaction that its server had then
    * applied. The client's own methods do not tell that.
    */
-  long read(List<String> paths, MultiResponse results) throws KeeperException, InterruptedException {
+  long read(List<String> paths, MultiResponse results)
+      throws KeeperException, InterruptedException {
     ReplyHeader reply =
         cnxn.submitRequest(
             new RequestHeader(0, ZooDefs.OpCode.multiRead),

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata.zookeeper;
 
-import org.apache.zookeeper.MultiResponse;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.ClientCnxn;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.MultiResponse;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.WatchedEvent;
@@ -213,8 +213,7 @@ public final class ZooKeeperStore implements MetadataStore {
   @Override
   public Optional<Position> position() {
     ZooKeeperHandle current = handle();
-    return Optional.of(position(current))
-        .filter(_ -> isOnline(current));
+    return Optional.of(position(current)).filter(_ -> isOnline(current));
   }
 
   /** It does not wait. */

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.geometry.Cell;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Member;
@@ -48,7 +48,9 @@ class RandomTalliesTest {
 
       for (Layout counted : List.of(layout, afterAMove(layout))) {
         boolean expected = counted.tiles().stream().allMatch(tile -> isSaved(tile, parts, synced));
-        assertThat(tally.holders(load, counted).isPresent()).as("round " + round).isEqualTo(expected);
+        assertThat(tally.holders(load, counted).isPresent())
+            .as("round " + round)
+            .isEqualTo(expected);
         saved += expected ? 1 : 0;
       }
     }
