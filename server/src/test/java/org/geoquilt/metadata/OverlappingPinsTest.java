@@ -24,7 +24,7 @@ class OverlappingPinsTest {
   private final List<String> trips = Collections.synchronizedList(new ArrayList<>());
 
   /** It runs once, when the next answer is on its way. */
-  private final AtomicReference<Runnable> delay = new AtomicReference<>();
+  private final AtomicReference<Runnable> delay = new AtomicReference<>(() -> {});
 
   private final Catalog gateway =
       new Catalog(
@@ -34,9 +34,7 @@ class OverlappingPinsTest {
                 Object result = method.invoke(connection, arguments);
                 if (READS.contains(method.getName())) {
                   trips.add(method.getName());
-                  if (delay.getAndSet(null) instanceof Runnable meanwhile) {
-                    meanwhile.run();
-                  }
+                  delay.getAndSet(() -> {}).run();
                 }
                 return result;
               }));

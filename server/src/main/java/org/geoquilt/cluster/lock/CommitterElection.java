@@ -291,7 +291,11 @@ public final class CommitterElection {
           // The catalog may have been away for a while, and have held up the committer too.
           if (!(mustAskAgain && cause == Cause.VERDICT) && stillHolds(cause, failed)) {
             if (cause != Cause.VACANCY) {
-              LOG.info("{} challenges {}, which is {}", self, failed.gateway(), monitor.verdictOn(failed.gateway()));
+              LOG.info(
+                  "{} challenges {}, which is {}",
+                  self,
+                  failed.gateway(),
+                  monitor.verdictOn(failed.gateway()));
             }
             elected = succeed(stored, next);
           }
