@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import java.util.IdentityHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public final class JoinContext {
 
   private final Map<Long, StoredTable> tables;
   private final Map<Long, StoredTable> tablesWithRims;
+
+  /** The unrestricted scans so far. A task with rollups asks for the same ones several times. */
+  private final IdentityHashMap<Scan, Map<StoredTable, List<SegmentScan>>> opened = new IdentityHashMap<>(4);
 
   /** The first is null unless this reads only some rows of that very scan. */
   private final Scan restricted;
@@ -126,7 +130,7 @@ public final class JoinContext {
   @SuppressWarnings("ReferenceEquality") // A table that is joined to itself has two equal scans.
   List<SegmentScan> segmentScans(Scan scan, StoredTable table) {
     if (wider == null) {
-      return SegmentScan.all(scan, table, context);
+      return opened.computeIfAbsent(scan, _ -> new HashMap<>(2)).computeIfAbsent(table, _ -> List.copyOf(SegmentScan.all(scan, table, context)));
     }
     List<SegmentScan> scans = wider.segmentScans(scan, table);
     return scan == restricted

@@ -232,7 +232,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   }
 
   /**
-   * Returns a bit for each shape that is whole in the segment and present only in the region, so
+   * Returns a bit for each shape that is whole in the segment and lies only in the region, so
    * that all its matches are there. The array is shared, and must not be changed.
    */
   public long[] shapesWithin(KeyRanges region) {
@@ -274,7 +274,8 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
             case PLACELESS, POINT -> false;
             case ORDINARY ->
                 runs.inside().get(run) || region.contains(SegmentIndex.box(segment, row));
-            case GIANT -> covered.contains(segment.footprint(row));
+            // A fragment's cell may be far larger than the giant, which matches nothing there.
+            case GIANT -> covered.contains(segment.footprint(row)) || covered.contains(SegmentIndex.box(segment, row));
           };
       words[row / Long.SIZE] |= (within ? 1L : 0) << row;
     }

@@ -51,7 +51,7 @@ final class Cells {
   private final int[] starts;
 
   /** The other keys, and then the calls' states. */
-  private final Batch rows;
+  private final CompactBatch rows;
 
   /**
    * Takes states whose keys are the dimensions, the number of the pivot's shape and the inner keys.
@@ -83,7 +83,7 @@ final class Cells {
     IntArrayList bounds = new IntArrayList(sorted.starts());
     Batch runs = dimensions == 0 ? null : runs(plan, kept, bounds);
     starts = bounds.toIntArray();
-    rows = compact(runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
+    rows = new CompactBatch(runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
   }
 
   /** Returns the cells of both. */
@@ -97,7 +97,7 @@ final class Cells {
     for (int slice = 0; slice < slices; slice++) {
       Arrays.fill(sliceOfCell, starts[slice], starts[slice + 1], slice);
     }
-    return sliceKeys.take(sliceOfCell).beside(rows.slice(0, size()));
+    return sliceKeys.take(sliceOfCell).beside(rows.take(RowNumbers.range(0, size())));
   }
 
   int size() {
@@ -134,29 +134,12 @@ final class Cells {
     return Batch.concat(grouping.stateTypes(), runs);
   }
 
-  /** Texts become dictionaries, and columns that have only NULLs become constants. */
-  private static Batch compact(Batch flat, List<Type> types) {
-    List<Vector> columns = new ArrayList<>();
-    for (Vector column : flat.columns()) {
-      Type type = types.get(columns.size());
-      if (type == Type.TEXT) {
-        ColumnCoder coder = new ColumnCoder(type);
-        int[] codes = coder.encode(column);
-        columns.add(new DictionaryVector(coder.decode(RowNumbers.range(0, coder.size())), codes));
-      } else if (column instanceof ObjectVector(Object[] values)
-          && Arrays.stream(values).allMatch(Objects::isNull)) {
-        columns.add(Vector.constant(type, null, values.length));
-      } else {
-        columns.add(column);
-      }
-    }
-    return new Batch(flat.size(), columns);
-  }
+  
 
   /** Adds the cells of some slices, which ascend, to a table. */
   void addTo(GroupTable table, int[] wanted, boolean withShapes) {
     boolean hasRuns = starts.length > slices + 1;
-    int[] taken = new int[Math.min(rows.size(), CELLS_A_BATCH)];
+    int[] taken = new int[Math.min(size(), CELLS_A_BATCH)];
     long[] owners = shapes != null && withShapes ? new long[taken.length] : null;
     int count = 0;
     for (int i = 0; i < wanted.length; i++) {
@@ -193,7 +176,7 @@ final class Cells {
   }
 
   long heapBytes() {
-    return HeapSize.retainedBy(rows)
+    return rows.heapBytes()
         + (tuples == null ? 0 : HeapSize.of(tuples))
         + (long) (Integer.BYTES + Long.BYTES) * starts.length;
   }

@@ -56,7 +56,7 @@ public final class RollupReader implements AutoCloseable {
   /** A smaller segment is likely to be merged before its rollup has paid. */
   private static final int LEAST_POINTS = 1 << 14;
 
-  private static final int LEAST_SHAPES = 1 << 10;
+  private static final int LEAST_SHAPES = 1 << 7;
 
   /** Building a rollup costs as much as aggregating all its rows so many times. */
   private static final int PASSES_A_BUILD = 3;

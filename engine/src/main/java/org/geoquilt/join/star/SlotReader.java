@@ -40,6 +40,9 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
   /** Null unless totals may stand for a block. */
   private final BlockTotals totals;
 
+  /** Whether only the number of a slot's points matters, so that the others need not be listed. */
+  private final boolean onlyCounts;
+
   private final Buffers buffers;
 
   /** How many of the buffered points were divided into slots. */
@@ -69,6 +72,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     private final Ints rows = new Ints();
     private final Ints slots = new Ints();
     private final Ints probes = new Ints();
+ private final Ints counts = new Ints();
     int[] ofBlock = {};
   }
 
@@ -86,15 +90,15 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     enoughRows = scan.rowsInBatch() * 3 / 4 + 1;
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt, BlockRows.SIZE);
     matchSlots = new MatchSlots(joins.edges, buffers.numbering);
-    totals =
-        needs.suffice && !joins.hasWindows
+    onlyCounts = needs.suffice && needs.summedColumns.isEmpty() && context.takesFastPath(true);
+ totals = needs.suffice && !joins.hasWindows
             ? new BlockTotals(needs, scan, joins.edges, matchSlots, context)
             : null;
   }
 
   @Override
   protected SlottedPoints computeNext() {
-    while (cursor.hasNext() && buffers.rows.size < enoughRows) {
+    while (cursor.hasNext() && Math.max(buffers.rows.size, buffers.probes.size) < enoughRows) {
       context.checkpoint();
       int block = cursor.next();
       boolean isIndexed = !blocksInDoubt.get(block);
@@ -103,11 +107,11 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       } else if (totals.size() >= enoughRows) {
         return totals.drain();
       }
-      if (cursor.endsTracedPart() && buffers.rows.size > 0) {
+      if (cursor.endsTracedPart() && buffers.probes.size > 0) {
         break;
       }
     }
-    if (buffers.rows.size > 0) {
+    if (buffers.probes.size > 0) {
       return drain();
     }
     return totals != null && totals.size() > 0 ? totals.drain() : endOfData();
@@ -118,41 +122,54 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       return;
     }
     int first = block * BlockRows.SIZE;
-    int at = buffers.rows.size;
     int firstSlot = buffers.probes.size;
     int[] offsets = cursor.rows.offsets();
+    int[] ofBlock = IntArrays.grow(buffers.ofBlock, count, 0);
+    buffers.ofBlock = ofBlock;
+    boolean shareSlots =
+        isIndexed
+            && context.takesFastPath(count > FEW_ROWS)
+            && matchSlots.open(block, count)
+            && context.takesFastPath(LISTS_A_ROW * count > matchSlots.mostLists());
+    int slotCount = shareSlots ? matchSlots.assign(offsets, count, ofBlock) : count;
+    int[] probes = buffers.probes.grown(slotCount);
+    if (shareSlots) {
+      for (int slot = 0; slot < slotCount; slot++) {
+        probes[firstSlot + slot] = first + offsets[matchSlots.firstOf(slot)];
+      }
+      slotted += count;
+    } else {
+      for (int i = 0; i < count; i++) {
+        probes[firstSlot + i] = first + offsets[i];
+        ofBlock[i] = i;
+      }
+    }
+    if (onlyCounts) {
+      int[] counts = buffers.counts.grown(slotCount);
+      Arrays.fill(counts, firstSlot, firstSlot + slotCount, 0);
+      for (int i = 0; i < count; i++) {
+        counts[firstSlot + ofBlock[i]]++;
+      }
+      return;
+    }
+    int at = buffers.rows.size;
     int[] rows = buffers.rows.grown(count);
     int[] slots = buffers.slots.grown(count);
     for (int i = 0; i < count; i++) {
       rows[at + i] = first + offsets[i];
-    }
-    if (!isIndexed
-        || !context.takesFastPath(count > FEW_ROWS)
-        || !matchSlots.open(block, count)
-        || !context.takesFastPath(LISTS_A_ROW * count > matchSlots.mostLists())) {
-      System.arraycopy(rows, at, buffers.probes.grown(count), firstSlot, count);
-      for (int i = 0; i < count; i++) {
-        slots[at + i] = firstSlot + i;
-      }
-      return;
-    }
-    int[] ofBlock = IntArrays.grow(buffers.ofBlock, count, 0);
-    buffers.ofBlock = ofBlock;
-    int slotCount = matchSlots.assign(offsets, count, ofBlock);
-    for (int i = 0; i < count; i++) {
       slots[at + i] = firstSlot + ofBlock[i];
     }
-    int[] probes = buffers.probes.grown(slotCount);
-    for (int slot = 0; slot < slotCount; slot++) {
-      probes[firstSlot + slot] = rows[at + matchSlots.firstOf(slot)];
-    }
-    slotted += count;
   }
 
   private SlottedPoints drain() {
     if (slotted > 0) {
       context.count("pre-aggregation", slotted);
       slotted = 0;
+    }
+    if (onlyCounts) {
+      Batch probes = scan.batch(buffers.probes.drain(), context.ranges());
+      long[] counts = Arrays.stream(buffers.counts.drain()).asLongStream().toArray();
+      return new SlottedPoints(probes, null, probes, counts, Map.of());
     }
     Batch points = scan.batch(buffers.rows.drain(), context.ranges());
     int[] slots = buffers.slots.drain();

@@ -19,12 +19,19 @@ final class MergedDistinctCount implements Accumulator {
   /** A bitmap of so many bits for each value is no larger than a hash set, and much faster. */
   private static final int BITS_PER_VALUE = 256;
 
+  /** So few values take less room than finding their repeats is worth. */
+  private static final int FEW_VALUES = 16;
+
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final long[] EMPTY = {};
 
   private final Type type;
   private long[][] values = {};
   private int[] sizes = {};
+
+  /** The groups that have got no value since their repeats were dropped. */
+  private boolean[] distinct = {};
+
   private long valueBytes;
 
   MergedDistinctCount(Type type) {
@@ -41,6 +48,7 @@ final class MergedDistinctCount implements Accumulator {
     values = Arrays.copyOf(values, capacity);
     Arrays.fill(values, sizes.length, capacity, EMPTY);
     sizes = Arrays.copyOf(sizes, capacity);
+ distinct = Arrays.copyOf(distinct, capacity);
   }
 
   @Override
@@ -66,10 +74,14 @@ final class MergedDistinctCount implements Accumulator {
 
   private void makeRoom(int group, int more) {
     if (more > values[group].length - sizes[group]) {
-      int room = Math.addExact(Math.multiplyExact(2, dropRepeats(group)), more);
+      int size = sizes[group];
+      int left = size < FEW_VALUES ? size : dropRepeats(group);
+      // Where few values repeat, few will in the next ones, so the next search may wait longer.
+      int room = Math.addExact(Math.multiplyExact(2 * left > size ? 3 : 2, left), more);
       valueBytes += (long) Long.BYTES * (room - values[group].length);
       values[group] = Arrays.copyOf(values[group], room);
-    }
+ }
+ distinct[group] = false;
   }
 
   /** Counts the values of all groups, with some repeats. */
@@ -79,8 +91,8 @@ final class MergedDistinctCount implements Accumulator {
 
   /** Keeps only those of a group's values that pass, and returns how many distinct ones went. */
   int retain(int group, LongPredicate test) {
-    int distinct = dropRepeats(group);
-    return distinct - filter(group, test);
+    int before = dropRepeats(group);
+ return before - filter(group, test);
   }
 
   private void append(int group, long[] more) {
@@ -92,7 +104,24 @@ final class MergedDistinctCount implements Accumulator {
   /** Returns how many values are left. */
   private int dropRepeats(int group) {
     int size = sizes[group];
-    return size < 2 ? size : filter(group, newSetFor(values[group], size));
+    if (size > 1 && !distinct[group]) {
+      size = size <= FEW_VALUES ? sortAndDropRepeats(group) : filter(group, newSetFor(values[group], size));
+      distinct[group] = true;
+    }
+    return size;
+  }
+
+  private int sortAndDropRepeats(int group) {
+    long[] all = values[group];
+    Arrays.sort(all, 0, sizes[group]);
+    int kept = 1;
+    for (int i = 1; i < sizes[group]; i++) {
+      if (all[i] != all[kept - 1]) {
+        all[kept++] = all[i];
+      }
+    }
+    sizes[group] = kept;
+    return kept;
   }
 
   private int filter(int group, LongPredicate test) {
@@ -148,6 +177,6 @@ final class MergedDistinctCount implements Accumulator {
 
   @Override
   public long bytes() {
-    return valueBytes + (long) (ARRAY_HEADER_BYTES + 2 * Integer.BYTES) * sizes.length;
+    return valueBytes + (long) (ARRAY_HEADER_BYTES + 2 * Integer.BYTES + 1) * sizes.length;
   }
 }

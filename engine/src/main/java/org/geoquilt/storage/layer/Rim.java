@@ -25,8 +25,11 @@ import org.geoquilt.storage.format.SegmentFile;
  * @param added everything at the keys that have come since
  */
 public record Rim(RimLayer base, RimLayer recent, RimLayer added, long oldest, long checked) {
-  /** The small layers are folded into the base once they have this share of its size, and more. */
-  private static final int BASE_TO_REST = 8;
+  /**
+   * The small layers are folded into the base once they have this share of its size, and more. Each
+   * change writes them anew and so loses their join indexes, whereas a fold can carry those over.
+   */
+  private static final int BASE_TO_REST = 64;
 
   private static final long SMALL_BYTES = 256 << 10;
 
@@ -48,6 +51,11 @@ public record Rim(RimLayer base, RimLayer recent, RimLayer added, long oldest, l
 
   public long bytes() {
     return base.bytes() + recent.bytes() + added.bytes();
+  }
+
+  /** Returns the segments that have rows, and not tombstones. */
+  public List<SegmentFile> rows() {
+    return Stream.of(base, recent, added).flatMap(layer -> layer.rows().stream()).toList();
   }
 
   public Stream<SegmentFile> segments() {

@@ -1,5 +1,6 @@
 package org.geoquilt.join.remote;
 
+import org.geoquilt.scan.DerivedData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -49,6 +50,17 @@ class ProbeReachTest {
   }
 
   @Test
+  void testGiantLiesWithinKeysThatHoldItsBox() {
+    KeyRanges near = KeyRanges.of(Cell.covering(new Box(-2, 8, 1, 12), 3));
+    Segment segment = segmentOf(near, POKING_GIANT);
+    DerivedData derived = new DerivedData(segment, new DerivedDataCache(0, 0, Duration.ZERO));
+    assertThat(near.contains(segment.footprint(0))).isFalse();
+
+    assertThat(derived.shapesWithin(near)).containsExactly(1);
+    assertThat(derived.shapesWithin(WEST)).containsExactly(0);
+  }
+
+  @Test
   void testOnlyLargeGiantIsWide() {
     ProbeReach reach = reachOf(POKING_GIANT, disc(-0.1, 3, 0.5, 2), disc(-1, 28, 12, 300));
 
@@ -59,15 +71,18 @@ class ProbeReachTest {
     return new GeometryFactory().createPoint(new Coordinate(x, y)).buffer(radius, edgesInQuadrant);
   }
 
-  /** Stores the shapes in a segment that covers the west, and probes with all of them. */
-  private static ProbeReach reachOf(Geometry... shapes) {
+  private static Segment segmentOf(KeyRanges coverage, Geometry... shapes) {
     List<Type> types = List.of(Type.GEOMETRY);
     Batch rows = Batch.ofRows(types, Stream.of(shapes).map(shape -> new Object[] {shape}).toList());
     List<Presence> presences =
         IntStream.range(0, shapes.length).mapToObj(row -> Presence.of(shapes[row], row)).toList();
     long[] ids = LongStream.range(0, shapes.length).toArray();
-    Segment segment =
-        new TestSegments(1, new SegmentSchema(types, 0), rows, ids, presences).covering(WEST);
+    return new TestSegments(1, new SegmentSchema(types, 0), rows, ids, presences).covering(coverage);
+  }
+
+  /** Stores the shapes in a segment that covers the west, and probes with all of them. */
+  private static ProbeReach reachOf(Geometry... shapes) {
+    Segment segment = segmentOf(WEST, shapes);
     var probes = new StoredColumn(null, segment, 0, RowNumbers.range(0, shapes.length));
     var expansion = new EnvelopeExpansion(Reach.INTERSECTION, GeometrySummary.NONE);
     return new ProbeReach(

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.warmup;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,9 +50,11 @@ final class IndexPrebuilder {
   private final SegmentStore store;
   private final DerivedDataCache cache;
   private final Supplier<Snapshot> latest;
+ private final Supplier<List<Segment>> rims;
 
   IndexPrebuilder(
-      String worker, SegmentStore store, DerivedDataCache cache, Supplier<Snapshot> latest) {
+      String worker, SegmentStore store, DerivedDataCache cache, Supplier<Snapshot> latest, Supplier<List<Segment>> rims) {
+ this.rims = rims;
     this.worker = worker;
     this.store = store;
     this.cache = cache;
@@ -66,10 +69,7 @@ final class IndexPrebuilder {
     try (SegmentRefs refs = store.newRefs()) {
       Segment largest = Collections.max(sources, Comparator.comparingInt(Segment::rows));
       List<Segment> others =
-          refs.all().stream()
-              .filter(other -> !sources.contains(other))
-              .flatMap(other -> other.strata().stream())
-              .toList();
+          Stream.concat(refs.all().stream().filter(other -> !sources.contains(other)).flatMap(other -> other.strata().stream()), rims.get().stream()).toList();
       List<Segment> old = sources.stream().flatMap(source -> source.strata().stream()).toList();
       boolean buildsAhead =
           store.bytes() >= SlowStart.LEAST_STORED_BYTES

@@ -121,7 +121,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     this.tasks = tasks;
     this.rpc = rpc;
     this.latest = latest;
-    prebuilder = new IndexPrebuilder(worker, store, memory.cache(), latest);
+    prebuilder = new IndexPrebuilder(worker, store, memory.cache(), latest, tasks.rims()::segments);
     indexes =
         new StoredIndexes(new CacheFiles(home.resolve("indexes"), BuildFingerprint.get()), memory);
     store.afterMerging(prebuilder::afterMerging);

@@ -1,5 +1,11 @@
 package org.geoquilt.cluster.worker;
 
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.join.index.JoinIndexPrebuild;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.Segment;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +54,14 @@ public final class RimCache {
 
   private final SegmentStore store;
   private final Dispatcher dispatcher;
+ private final DerivedDataCache cache;
   private final Map<History, TableRim> tables = new ConcurrentHashMap<>();
 
   /** It is null, and nothing is copied, until {@link #fetchBy} has been called. */
   private volatile RimSource source;
 
-  RimCache(SegmentStore store, Dispatcher dispatcher) {
+  RimCache(SegmentStore store, Dispatcher dispatcher, DerivedDataCache cache) {
+ this.cache = cache;
     this.store = store;
     this.dispatcher = dispatcher;
   }
@@ -98,7 +106,7 @@ public final class RimCache {
                       after -> store.layers().changesAfter(log.storage(), after),
                       store.spools().scratch(),
                       source,
-                      () -> MOST_BYTES - bytes()))
+                      () -> MOST_BYTES - bytes(), this::carryIndexes))
           .noteMiss(log, keys);
     }
   }
@@ -114,6 +122,25 @@ public final class RimCache {
             table.refresh();
           }
         });
+  }
+
+  private void carryIndexes(List<SegmentFile> sources, SegmentFile merged) {
+    try (SegmentRefs refs = store.newRefs()) {
+      List<Segment> others = new ArrayList<>(strataOf(refs.all()));
+      others.addAll(segments());
+      for (Segment heir : merged.strata()) {
+        JoinIndexPrebuild.inherit(heir, strataOf(sources), others, cache, () -> {});
+      }
+    }
+  }
+
+  /** Returns the copies' segments of rows, as joins read them. */
+  public List<Segment> segments() {
+    return tables.values().stream().flatMap(table -> strataOf(table.rows()).stream()).toList();
+  }
+
+  private static List<Segment> strataOf(List<SegmentFile> files) {
+    return files.stream().<Segment>flatMap(file -> file.strata().stream()).toList();
   }
 
   /** The size of all copies. */

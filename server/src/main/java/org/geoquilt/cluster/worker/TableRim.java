@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.worker;
 
+import java.util.function.BiConsumer;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +66,9 @@ final class TableRim {
   /** How many more bytes the rims of all tables may take. */
   private final LongSupplier room;
 
+  /** Gives a merged segment the join indexes of its sources. */
+  private final BiConsumer<List<SegmentFile>, SegmentFile> carryIndexes;
+
   private final AtomicReference<Rim> rim;
 
   /** Whoever changes the rim's rows or keys holds it. */
@@ -89,7 +93,8 @@ final class TableRim {
       LongFunction<List<Change>> changesAfter,
       Volume scratch,
       Source source,
-      LongSupplier room) {
+      LongSupplier room, BiConsumer<List<SegmentFile>, SegmentFile> carryIndexes) {
+ this.carryIndexes = carryIndexes;
     storage = log.storage();
     this.changesAfter = changesAfter;
     this.scratch = scratch;
@@ -97,6 +102,10 @@ final class TableRim {
     this.room = room;
     newestLog = log.withPending(List.of());
     rim = new AtomicReference<>(Rim.empty(log.version()));
+  }
+
+  List<SegmentFile> rows() {
+    return rim.get().rows();
   }
 
   long bytes() {
@@ -225,11 +234,11 @@ final class TableRim {
     if (!missed.isEmpty()) {
       addKeys(missed.minus(rim.get().keys()));
     }
-    update(
-        known ->
-            known.isMostlyDead()
-                ? Rim.empty(known.checked())
-                : known.compacted(new RimLayer.Merger(newestLog(), scratch)));
+    if (rim.get().isMostlyDead()) {
+      close();
+    } else {
+      fold();
+    }
     // The worker may soon forget the changes that it has heard of.
     Rim known = rim.get();
     for (Change change : changesAfter.apply(known.checked())) {
@@ -238,6 +247,23 @@ final class TableRim {
       }
       rim.compareAndSet(known, known.unchangedAt(change.version()));
       known = rim.get();
+    }
+  }
+
+  /** No query waits while the layers are merged, or finds the new base without its indexes. */
+  private void fold() {
+    Rim before = rim.get();
+    try {
+      Rim folded = before.compacted(new RimLayer.Merger(newestLog(), scratch));
+      if (!folded.equals(before)) {
+        folded.rows().stream()
+            .filter(heir -> !before.rows().contains(heir))
+            .forEach(heir -> carryIndexes.accept(before.rows(), heir));
+        update(_ -> advanced(folded, newestLog()));
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.warn("the rim of table {} is given up", storage, e);
+      close();
     }
   }
 

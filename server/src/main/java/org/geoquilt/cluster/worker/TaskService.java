@@ -85,7 +85,7 @@ public final class TaskService {
     this.scheduler = new TaskScheduler(cores, memory);
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
-    this.rims = new RimCache(store, dispatcher);
+    this.rims = new RimCache(store, dispatcher, memory.cache());
     this.profiler = new KeyProfiler(cores);
     noteStoredBytes();
   }
@@ -237,7 +237,7 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
-            environment.store.equals(store) ? rims : new RimCache(environment.store, dispatcher),
+            environment.store.equals(store) ? rims : new RimCache(environment.store, dispatcher, memory.cache()),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =

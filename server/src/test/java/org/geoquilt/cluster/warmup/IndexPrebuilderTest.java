@@ -46,7 +46,7 @@ class IndexPrebuilderTest {
     try (SegmentStore store = SegmentStore.open(directory)) {
       Snapshot map = new MadeUpSegments(store, directory, new SplittableRandom(1)).create();
       DerivedDataCache cache = new DerivedDataCache(1 << 30, 0, Duration.ofMinutes(1));
-      IndexPrebuilder prebuilder = new IndexPrebuilder("worker", store, cache, () -> map);
+      IndexPrebuilder prebuilder = new IndexPrebuilder("worker", store, cache, () -> map, List::of);
       AtomicInteger first = new AtomicInteger();
       Runnable stopping =
           () -> {
