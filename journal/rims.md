@@ -1,6 +1,6 @@
 # Rims: a worker answers its own remote probes
 
-The [last section](#rims-that-follow-every-change) has the present design.
+The [last section](#rims-that-follow-every-change) has the present design. Its small layers now [fold sooner, and hand their indexes on](aged-workers.md#the-other-changes).
 
 **Problem.** [Mirrors](replica-groups.md) have no halos, so a join of shapes asks about three neighbours at each of its levels. On 15 workers `exposed_parcels` made 38 tasks.
 Each is a call, a place in another worker's queue and a round trip. The shapes beyond a border that matter are a few percent of a region's own.

@@ -11,10 +11,10 @@ The seventh run failed with 57014. With 358 or 360, all 30 runs answered, and so
 
 **Fix.** The cells keep the pivot's policy, as they keep the scanned table's. Roles with different policies on that table no longer share rollups.
 
-Deleted rows of the pivot were in the cells too, and a newer role may not read those. They now stay there only if no expression of the cells makes an object or reads a shape. Otherwise a deletion changes the rollup's key, as one in any other side does. That leak was shown by the test alone: in the one trial with a timeout, the query did not fail.
+Deleted rows of the pivot were in the cells too, and a newer role may not read those. A rollup now [knows which shapes it has](../aged-workers.md#rollups-follow-shapes-and-not-segments), and a build reads only those that its own snapshot sees. That leak was shown by the tests alone: in the one trial with a timeout, the query did not fail.
 
-**Not chosen.** A rollup could leave out the shapes that were deleted when it was built, and serve only snapshots that lack them all. That needs no judgement of expressions, but two snapshots that take turns would discard each other's rollups.
+**An earlier fix** kept deleted shapes in the cells if no expression made an object or read a shape. Arithmetic still ran on them.
 
-**Tests.** `RollupTest.testBuildComputesNothingOfHiddenShapes` and `testBuildMakesNoTextOfDeletedShapes` divide by a value that is 0 only in such a row, and expect a rollup. Both failed before the fix, and their control passed.
+**Tests.** `RollupTest.testBuildComputesNothingOfHiddenShapes`, `testBuildMakesNoTextOfDeletedShapes` and `testBuildComputesNothingOfDeletedShapes` divide by a value that is 0 only in such a row, and expect a rollup. Each failed before its fix, and their control passed.
 
-**Left.** Arithmetic and comparisons still run on a pivot's deleted rows, and a lifted filter on the values of rows that were deleted after the build. Neither was tried with a timeout.
+**Left.** A rollup still computes on scanned rows that were deleted after its build, to correct or extend it, and a lifted filter runs on their values. A query with the very same expressions and policies has read those rows before. That was not tried with a timeout.

@@ -1,7 +1,7 @@
 package org.geoquilt.join;
 
-import java.util.IdentityHashMap;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,8 @@ public final class JoinContext {
   private final Map<Long, StoredTable> tablesWithRims;
 
   /** The unrestricted scans so far. A task with rollups asks for the same ones several times. */
-  private final IdentityHashMap<Scan, Map<StoredTable, List<SegmentScan>>> opened = new IdentityHashMap<>(4);
+  private final IdentityHashMap<Scan, Map<StoredTable, List<SegmentScan>>> opened =
+      new IdentityHashMap<>(4);
 
   /** The first is null unless this reads only some rows of that very scan. */
   private final Scan restricted;
@@ -130,7 +131,9 @@ public final class JoinContext {
   @SuppressWarnings("ReferenceEquality") // A table that is joined to itself has two equal scans.
   List<SegmentScan> segmentScans(Scan scan, StoredTable table) {
     if (wider == null) {
-      return opened.computeIfAbsent(scan, _ -> new HashMap<>(2)).computeIfAbsent(table, _ -> List.copyOf(SegmentScan.all(scan, table, context)));
+      return opened
+          .computeIfAbsent(scan, _ -> new HashMap<>(2))
+          .computeIfAbsent(table, _ -> List.copyOf(SegmentScan.all(scan, table, context)));
     }
     List<SegmentScan> scans = wider.segmentScans(scan, table);
     return scan == restricted

@@ -232,8 +232,8 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
   }
 
   /**
-   * Returns a bit for each shape that is whole in the segment and lies only in the region, so
-   * that all its matches are there. The array is shared, and must not be changed.
+   * Returns a bit for each shape that is whole in the segment and lies only in the region, so that
+   * all its matches are there. The array is shared, and must not be changed.
    */
   public long[] shapesWithin(KeyRanges region) {
     return cache.value(
@@ -275,7 +275,9 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
             case ORDINARY ->
                 runs.inside().get(run) || region.contains(SegmentIndex.box(segment, row));
             // A fragment's cell may be far larger than the giant, which matches nothing there.
-            case GIANT -> covered.contains(segment.footprint(row)) || covered.contains(SegmentIndex.box(segment, row));
+            case GIANT ->
+                covered.contains(segment.footprint(row))
+                    || covered.contains(SegmentIndex.box(segment, row));
           };
       words[row / Long.SIZE] |= (within ? 1L : 0) << row;
     }

@@ -5,18 +5,14 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.aggregate.GroupTable;
 import org.geoquilt.operator.aggregate.GroupingSpec;
-import org.geoquilt.operator.key.ColumnCoder;
 import org.geoquilt.operator.key.RowCoder;
 import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.plan.PlanBuilder;
@@ -83,7 +79,9 @@ final class Cells {
     IntArrayList bounds = new IntArrayList(sorted.starts());
     Batch runs = dimensions == 0 ? null : runs(plan, kept, bounds);
     starts = bounds.toIntArray();
-    rows = new CompactBatch(runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
+    rows =
+        new CompactBatch(
+            runs == null ? kept : Batch.concat(keptTypes, List.of(kept, runs)), keptTypes);
   }
 
   /** Returns the cells of both. */
@@ -133,8 +131,6 @@ final class Cells {
     bounds.addAll(ends);
     return Batch.concat(grouping.stateTypes(), runs);
   }
-
-  
 
   /** Adds the cells of some slices, which ascend, to a table. */
   void addTo(GroupTable table, int[] wanted, boolean withShapes) {

@@ -30,7 +30,6 @@ import org.geoquilt.join.probe.LookupSource;
 import org.geoquilt.join.probe.SideIndex;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.WeightedRows;
-import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.JoinStrategy;
 import org.geoquilt.plan.PartialAggregate;
@@ -100,9 +99,6 @@ public final class RollupReader implements AutoCloseable {
   private record Chunk(RowRanges rows, IntList bounds, KeyRanges keys) {}
 
   private record ChunksKey(IntList bounds, int size) {}
-
-  /** Names the place of a chunk's latest {@link Key}, among the rollups of some tables. */
-  private record Latest(HashCode plan, IntList rows, List<Long> tables, KeyRanges ranges) {}
 
   private final JoinContext task;
   private final TaskContext context;
@@ -274,7 +270,7 @@ public final class RollupReader implements AutoCloseable {
       int price = paysByRows ? search : PASSES_A_BUILD * pass;
       int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
       if (mayBuild()) {
-        account.pay(work, price, () -> build(segment, key, rows, deleted), Rollup::heapBytes);
+        account.pay(work, price, () -> build(segment, rows, deleted), Rollup::heapBytes);
       } else {
         account.charge(work);
       }
@@ -327,32 +323,12 @@ public final class RollupReader implements AutoCloseable {
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */
-  private Rollup build(Segment segment, Key key, RowRanges rows, int[] deleted) {
+  private Rollup build(Segment segment, RowRanges rows, int[] deleted) {
     builtRows += rows.rows();
     Rollup built = unlessItFails(() -> builder.get().rollup(segment, rows, deleted));
     history.noteBuild(built);
-    if (built != null && built.hasCells()) {
-      supersede(segment, key);
-    }
-    return built;
-  }
 
-  /**
-   * Drops the chunk's rollup with earlier segments of the sides. The cache would prefer it to the
-   * new one for long, since it has been used more often.
-   */
-  private void supersede(Segment segment, Key key) {
-    List<Long> tables =
-        plan.chain.edges().stream().map(edge -> JoinChain.sideOf(edge).scan().table()).toList();
-    Latest latest =
-        new Latest(
-            key.plan, key.rows, tables, segment.onlyPoints() ? KeyRanges.ALL : context.ranges());
-    DerivedDataCache cache = context.memory().cache();
-    Key earlier = cache.valueIfPresent(segment, latest, Key.class);
-    if (earlier != null && !earlier.equals(key)) {
-      new Amortized<>(context, segment, earlier, Rollup.class).discard();
-    }
-    cache.put(segment, latest, key, 0);
+    return built;
   }
 
   private <T> T unlessItFails(Supplier<T> work) {

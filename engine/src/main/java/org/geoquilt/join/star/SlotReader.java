@@ -72,7 +72,7 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     private final Ints rows = new Ints();
     private final Ints slots = new Ints();
     private final Ints probes = new Ints();
- private final Ints counts = new Ints();
+    private final Ints counts = new Ints();
     int[] ofBlock = {};
   }
 
@@ -91,7 +91,8 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
     blocksInDoubt = scan.groupsAtHome(joins.inDoubt, BlockRows.SIZE);
     matchSlots = new MatchSlots(joins.edges, buffers.numbering);
     onlyCounts = needs.suffice && needs.summedColumns.isEmpty() && context.takesFastPath(true);
- totals = needs.suffice && !joins.hasWindows
+    totals =
+        needs.suffice && !joins.hasWindows
             ? new BlockTotals(needs, scan, joins.edges, matchSlots, context)
             : null;
   }

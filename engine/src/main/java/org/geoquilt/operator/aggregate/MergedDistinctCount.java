@@ -48,7 +48,7 @@ final class MergedDistinctCount implements Accumulator {
     values = Arrays.copyOf(values, capacity);
     Arrays.fill(values, sizes.length, capacity, EMPTY);
     sizes = Arrays.copyOf(sizes, capacity);
- distinct = Arrays.copyOf(distinct, capacity);
+    distinct = Arrays.copyOf(distinct, capacity);
   }
 
   @Override
@@ -80,8 +80,8 @@ final class MergedDistinctCount implements Accumulator {
       int room = Math.addExact(Math.multiplyExact(2 * left > size ? 3 : 2, left), more);
       valueBytes += (long) Long.BYTES * (room - values[group].length);
       values[group] = Arrays.copyOf(values[group], room);
- }
- distinct[group] = false;
+    }
+    distinct[group] = false;
   }
 
   /** Counts the values of all groups, with some repeats. */
@@ -92,7 +92,7 @@ final class MergedDistinctCount implements Accumulator {
   /** Keeps only those of a group's values that pass, and returns how many distinct ones went. */
   int retain(int group, LongPredicate test) {
     int before = dropRepeats(group);
- return before - filter(group, test);
+    return before - filter(group, test);
   }
 
   private void append(int group, long[] more) {
@@ -105,7 +105,10 @@ final class MergedDistinctCount implements Accumulator {
   private int dropRepeats(int group) {
     int size = sizes[group];
     if (size > 1 && !distinct[group]) {
-      size = size <= FEW_VALUES ? sortAndDropRepeats(group) : filter(group, newSetFor(values[group], size));
+      size =
+          size <= FEW_VALUES
+              ? sortAndDropRepeats(group)
+              : filter(group, newSetFor(values[group], size));
       distinct[group] = true;
     }
     return size;

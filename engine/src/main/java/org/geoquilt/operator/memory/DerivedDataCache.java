@@ -179,12 +179,6 @@ public final class DerivedDataCache {
     paid.remove(key);
   }
 
-  /** The {@link #value}, or null if the cache does not have it. */
-  public <V> V valueIfPresent(Segment segment, Object what, Class<V> type) {
-    Value known = values.getIfPresent(new Key(identity(segment), what));
-    return known == null ? null : type.cast(known.value);
-  }
-
   /** Marks it as in use. It goes when either segment does, so it must not refer to them. */
   public Index index(Segment one, Segment other, Object what, Supplier<Index> empty) {
     Index index =

@@ -1,6 +1,5 @@
 package org.geoquilt.join.remote;
 
-import org.geoquilt.scan.DerivedData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -21,6 +20,7 @@ import org.geoquilt.join.probe.BatchIndex;
 import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.scan.DerivedData;
 import org.geoquilt.scan.StoredColumn;
 import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
@@ -77,7 +77,8 @@ class ProbeReachTest {
     List<Presence> presences =
         IntStream.range(0, shapes.length).mapToObj(row -> Presence.of(shapes[row], row)).toList();
     long[] ids = LongStream.range(0, shapes.length).toArray();
-    return new TestSegments(1, new SegmentSchema(types, 0), rows, ids, presences).covering(coverage);
+    return new TestSegments(1, new SegmentSchema(types, 0), rows, ids, presences)
+        .covering(coverage);
   }
 
   /** Stores the shapes in a segment that covers the west, and probes with all of them. */

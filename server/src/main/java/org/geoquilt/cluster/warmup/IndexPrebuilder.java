@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.warmup;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.health.SlowStart;
@@ -50,11 +50,15 @@ final class IndexPrebuilder {
   private final SegmentStore store;
   private final DerivedDataCache cache;
   private final Supplier<Snapshot> latest;
- private final Supplier<List<Segment>> rims;
+  private final Supplier<List<Segment>> rims;
 
   IndexPrebuilder(
-      String worker, SegmentStore store, DerivedDataCache cache, Supplier<Snapshot> latest, Supplier<List<Segment>> rims) {
- this.rims = rims;
+      String worker,
+      SegmentStore store,
+      DerivedDataCache cache,
+      Supplier<Snapshot> latest,
+      Supplier<List<Segment>> rims) {
+    this.rims = rims;
     this.worker = worker;
     this.store = store;
     this.cache = cache;
@@ -69,7 +73,12 @@ final class IndexPrebuilder {
     try (SegmentRefs refs = store.newRefs()) {
       Segment largest = Collections.max(sources, Comparator.comparingInt(Segment::rows));
       List<Segment> others =
-          Stream.concat(refs.all().stream().filter(other -> !sources.contains(other)).flatMap(other -> other.strata().stream()), rims.get().stream()).toList();
+          Stream.concat(
+                  refs.all().stream()
+                      .filter(other -> !sources.contains(other))
+                      .flatMap(other -> other.strata().stream()),
+                  rims.get().stream())
+              .toList();
       List<Segment> old = sources.stream().flatMap(source -> source.strata().stream()).toList();
       boolean buildsAhead =
           store.bytes() >= SlowStart.LEAST_STORED_BYTES

@@ -1,12 +1,7 @@
 package org.geoquilt.cluster.worker;
 
-import org.geoquilt.operator.memory.DerivedDataCache;
-import org.geoquilt.join.index.JoinIndexPrebuild;
-import org.geoquilt.storage.store.SegmentRefs;
-import org.geoquilt.storage.format.SegmentFile;
-import org.geoquilt.storage.Segment;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,10 +13,15 @@ import java.util.concurrent.TimeoutException;
 import org.geoquilt.cluster.dispatch.Dispatcher;
 import org.geoquilt.cluster.dispatch.QueryScope;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.JoinIndexPrebuild;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.storage.AddedColumn;
+import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.TableSegments;
+import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Rim;
+import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 
 /**
@@ -54,14 +54,14 @@ public final class RimCache {
 
   private final SegmentStore store;
   private final Dispatcher dispatcher;
- private final DerivedDataCache cache;
+  private final DerivedDataCache cache;
   private final Map<History, TableRim> tables = new ConcurrentHashMap<>();
 
   /** It is null, and nothing is copied, until {@link #fetchBy} has been called. */
   private volatile RimSource source;
 
   RimCache(SegmentStore store, Dispatcher dispatcher, DerivedDataCache cache) {
- this.cache = cache;
+    this.cache = cache;
     this.store = store;
     this.dispatcher = dispatcher;
   }
@@ -106,7 +106,8 @@ public final class RimCache {
                       after -> store.layers().changesAfter(log.storage(), after),
                       store.spools().scratch(),
                       source,
-                      () -> MOST_BYTES - bytes(), this::carryIndexes))
+                      () -> MOST_BYTES - bytes(),
+                      this::carryIndexes))
           .noteMiss(log, keys);
     }
   }

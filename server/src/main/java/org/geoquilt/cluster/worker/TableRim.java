@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.worker;
 
-import java.util.function.BiConsumer;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -93,8 +93,9 @@ final class TableRim {
       LongFunction<List<Change>> changesAfter,
       Volume scratch,
       Source source,
-      LongSupplier room, BiConsumer<List<SegmentFile>, SegmentFile> carryIndexes) {
- this.carryIndexes = carryIndexes;
+      LongSupplier room,
+      BiConsumer<List<SegmentFile>, SegmentFile> carryIndexes) {
+    this.carryIndexes = carryIndexes;
     storage = log.storage();
     this.changesAfter = changesAfter;
     this.scratch = scratch;

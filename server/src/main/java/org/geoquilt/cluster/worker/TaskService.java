@@ -237,7 +237,9 @@ public final class TaskService {
             call::send,
             handle,
             environment.store.newRefs(),
-            environment.store.equals(store) ? rims : new RimCache(environment.store, dispatcher, memory.cache()),
+            environment.store.equals(store)
+                ? rims
+                : new RimCache(environment.store, dispatcher, memory.cache()),
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
     TaskClaim claim =

@@ -23,7 +23,8 @@ class TableRimTest {
           after -> later.changes().stream().filter(change -> change.version() > after).toList(),
           null,
           new EmptyNeighbour(),
-          () -> Long.MAX_VALUE, (_, _) -> {});
+          () -> Long.MAX_VALUE,
+          (_, _) -> {});
 
   /** A full worker's tasks are seconds old, so it always knows of changes that they do not. */
   @Test
