@@ -70,20 +70,6 @@ public enum PixelType {
     };
   }
 
-  /** Widens the first pixels of a type of one or two bytes. */
-  public void widen(byte[] pixels, int count, int[] values) {
-    int mask = least < 0 ? -1 : (1 << (Byte.SIZE * bytes)) - 1;
-    if (bytes == 1) {
-      for (int i = 0; i < count; i++) {
-        values[i] = pixels[i] & mask;
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        values[i] = (short) SHORTS.get(pixels, i * Short.BYTES) & mask;
-      }
-    }
-  }
-
   /** Widens the first pixels of a type of four or eight bytes. */
   public void widen(byte[] pixels, int count, double[] values) {
     if (this == FLOAT32) {

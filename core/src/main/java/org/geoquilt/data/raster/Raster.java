@@ -23,7 +23,7 @@ public final class Raster {
   public Raster(RasterBytes bytes) {
     this.bytes = bytes;
     byte[] head = new byte[RasterWkb.HEADER_BYTES];
-    bytes.read(0, head, head.length);
+    bytes.read(0, head, 0, head.length);
     ByteBuffer in = ByteBuffer.wrap(head).order(ByteOrder.LITTLE_ENDIAN);
     bandCount = in.position(RasterWkb.BAND_COUNT).getChar();
     place = RasterWkb.readPlace(in);

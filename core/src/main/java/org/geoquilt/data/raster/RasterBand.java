@@ -23,7 +23,7 @@ public record RasterBand(
   /** Reads the band that begins at this byte. */
   static RasterBand at(RasterBytes bytes, int start, int width, int height) {
     byte[] head = new byte[1 + Double.BYTES];
-    bytes.read(start, head, Math.min(head.length, bytes.size() - start));
+    bytes.read(start, head, 0, Math.min(head.length, bytes.size() - start));
     PixelType type = PixelType.withCode(head[0] & TYPE_BITS);
     return new RasterBand(
         type,
@@ -60,13 +60,18 @@ public record RasterBand(
 
   /** Copies the bytes of so many pixels, from this one on, to the start of an array. */
   public void read(int column, int row, int count, byte[] into) {
-    bytes.read(offset + (row * width + column) * type.bytes, into, count * type.bytes);
+    read(column, row, count, into, 0);
+  }
+
+  /** Does the same, after so many pixels that the array has already. */
+  public void read(int column, int row, int count, byte[] into, int before) {
+    bytes.read(offset + (row * width + column) * type.bytes, into, before * type.bytes, count * type.bytes);
   }
 
   /** Returns the same band with all its pixels on the heap. */
   public RasterBand onHeap() {
     byte[] pixels = new byte[end() - offset];
-    bytes.read(offset, pixels, pixels.length);
+    bytes.read(offset, pixels, 0, pixels.length);
     return new RasterBand(
         type, hasNoData, noData, isBlank, width, height, RasterBytes.of(pixels), 0);
   }

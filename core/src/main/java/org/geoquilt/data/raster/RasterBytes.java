@@ -4,8 +4,8 @@ package org.geoquilt.data.raster;
 public interface RasterBytes {
   int size();
 
-  /** Copies so many bytes to the start of an array. */
-  void read(int from, byte[] into, int length);
+  /** Copies so many bytes to this place in an array. */
+  void read(int from, byte[] into, int at, int length);
 
   static RasterBytes of(byte[] bytes) {
     return new RasterBytes() {
@@ -15,8 +15,8 @@ public interface RasterBytes {
       }
 
       @Override
-      public void read(int from, byte[] into, int length) {
-        System.arraycopy(bytes, from, into, 0, length);
+      public void read(int from, byte[] into, int at, int length) {
+        System.arraycopy(bytes, from, into, at, length);
       }
 
       @Override
@@ -29,7 +29,7 @@ public interface RasterBytes {
   /** Returns all the bytes, which the caller must not change. */
   default byte[] whole() {
     byte[] bytes = new byte[size()];
-    read(0, bytes, bytes.length);
+    read(0, bytes, 0, bytes.length);
     return bytes;
   }
 }

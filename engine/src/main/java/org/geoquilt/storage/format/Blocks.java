@@ -288,17 +288,17 @@ public final class Blocks {
   byte[] bytes(long from, long to) {
     HeapGuard.require(to - from);
     byte[] bytes = new byte[Math.toIntExact(to - from)];
-    copy(from, bytes, bytes.length);
+    copy(from, bytes, 0, bytes.length);
     return bytes;
   }
 
-  /** Copies so many bytes to the start of an array. */
-  void copy(long from, byte[] into, int length) {
+  /** Copies so many bytes to this place in an array. */
+  void copy(long from, byte[] into, int first, int length) {
     copy(
         from,
         1,
         length,
-        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, into, at, n));
+        (page, offset, at, n) -> MemorySegment.copy(page, JAVA_BYTE, offset, into, first + at, n));
   }
 
   private Page load(int block) {

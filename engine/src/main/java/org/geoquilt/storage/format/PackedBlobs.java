@@ -99,9 +99,9 @@ final class PackedBlobs implements Blobs {
       }
 
       @Override
-      public void read(int from, byte[] into, int length) {
+      public void read(int from, byte[] into, int at, int length) {
         Objects.checkFromToIndex(from, from + length, size);
-        blocks.copy(start + from, into, length);
+        blocks.copy(start + from, into, at, length);
       }
     };
   }

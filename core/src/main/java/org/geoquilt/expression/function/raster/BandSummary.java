@@ -3,13 +3,14 @@ package org.geoquilt.expression.function.raster;
 import org.geoquilt.data.raster.Georeference;
 import org.geoquilt.data.raster.PixelType;
 import org.geoquilt.data.raster.RasterBand;
+import org.geoquilt.data.raster.IntegerTotals;
 
 /**
- * The count, sum, spread and extremes of a band's pixels. Runs of pixels are summed in pieces that
+ * The count, sum, spread and extremes of a band's pixels. Runs of pixels are gathered into pieces that
  * fit the first-level cache, and the pieces are combined by Chan's formula. For one thread.
  */
 final class BandSummary {
-  private static final int PIECE = 1024;
+  private static final int PIECE = IntegerTotals.PIECE;
 
   long count;
   double sum;
@@ -24,8 +25,9 @@ final class BandSummary {
   /** Whether the totals are those of a blank band, whose pixels were not looked at. */
   boolean isOfBlank;
 
-  private final byte[] bytes = new byte[PIECE * Double.BYTES];
-  private final int[] integers = new int[PIECE];
+  private final IntegerTotals integers = new IntegerTotals();
+  private final byte[] bytes = integers.pixels;
+  private int gathered;
   private final double[] reals = new double[PIECE];
 
   /** Summarises a whole band. */
@@ -38,6 +40,7 @@ final class BandSummary {
       return;
     }
     addRun(band, skipsNoData && band.hasNoData(), 0, 0, size);
+    addGathered(band, skipsNoData && band.hasNoData());
     if (!isFinite()) {
       ofEachPixel(band, skipsNoData);
     }
@@ -52,6 +55,7 @@ final class BandSummary {
     clear();
     if (!band.isBlank()) {
       clip.forEachRun((column, row, length) -> addRun(band, band.hasNoData(), column, row, length));
+      addGathered(band, band.hasNoData());
     }
     addSame(band.type().least, band.hasNoData() ? 0 : clip.size() - count);
     return isFinite();
@@ -85,6 +89,7 @@ final class BandSummary {
 
   private void clear() {
     count = 0;
+    gathered = 0;
     sum = mean = squares = min = max = 0;
     isOfBlank = false;
   }
@@ -119,42 +124,29 @@ final class BandSummary {
 
   /** The run may go on into further rows. */
   private void addRun(RasterBand band, boolean skipsNoData, int column, int row, int length) {
-    PixelType type = band.type();
-    for (int done = 0; done < length; done += PIECE) {
-      int size = Math.min(PIECE, length - done);
-      band.read(column + done, row, size, bytes);
-      if (type.bytes <= Short.BYTES) {
-        type.widen(bytes, size, integers);
-        addIntegers(size, skipsNoData ? (int) band.noData() : 1 << Short.SIZE);
-      } else {
-        type.widen(bytes, size, reals);
-        addReals(skipsNoData ? keepData(band, size) : size);
+    for (int done = 0, size; done < length; done += size) {
+      size = Math.min(PIECE - gathered, length - done);
+      band.read(column + done, row, size, bytes, gathered);
+      gathered += size;
+      if (gathered == PIECE) {
+        addGathered(band, skipsNoData);
       }
     }
   }
 
-  /** The loop has no branch, so the compiler makes vector instructions of it. */
-  private void addIntegers(int size, int noData) {
-    int[] values = integers;
-    int absent = 0;
-    int total = 0;
-    long ofSquares = 0;
-    int low = Integer.MAX_VALUE;
-    int high = Integer.MIN_VALUE;
-    for (int i = 0; i < size; i++) {
-      int value = values[i];
-      int difference = value ^ noData;
-      int isAbsent = ((difference | -difference) >>> 31) ^ 1;
-      absent += isAbsent;
-      total += value;
-      ofSquares += (long) value * value;
-      low = Math.min(low, value + (isAbsent << 20));
-      high = Math.max(high, value - (isAbsent << 20));
+  private void addGathered(RasterBand band, boolean skipsNoData) {
+    int size = gathered;
+    gathered = 0;
+    if (band.type().bytes > Short.BYTES) {
+      band.type().widen(bytes, size, reals);
+      addReals(skipsNoData ? keepData(band, size) : size);
+      return;
     }
-    long present = (long) size - absent;
-    long exact = total - (long) absent * noData;
-    long spread = present * (ofSquares - (long) absent * noData * noData) - exact * exact;
-    add(present, (double) exact, (double) exact / present, (double) spread / present, low, high);
+    integers.of(band.type(), size, skipsNoData ? (int) band.noData() : IntegerTotals.NONE);
+    double present = (double) integers.count;
+    double total = (double) integers.sum;
+    long spread = integers.count * integers.squares - integers.sum * integers.sum;
+    add(integers.count, total, total / present, (double) spread / present, integers.min, integers.max);
   }
 
   /** Moves the values that are data to the front, and returns how many there are. */
