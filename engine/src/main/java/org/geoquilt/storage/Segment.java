@@ -155,6 +155,11 @@ public interface Segment {
    */
   long shapeBytes(int row);
 
+  /** Returns the size of the raster that places a row, or 0 if none does. */
+  default long rasterBytes(int row) {
+    return 0;
+  }
+
   /**
    * What a row adds to a read of a column of objects, on average; 0 for any other, and for the
    * tiled one.

@@ -118,6 +118,16 @@ class RasterTablesTest {
   }
 
   @Test
+  void testPixelsCountInTheWeightOfTiles() throws SQLException {
+    admin.run(
+        "CREATE TABLE heavy AS SELECT (substr(tile(-i, -40, 1)::text, 1, 114) || '000100014400'"
+            + " || repeat('01', 65536))::raster FROM generate_series(1, 100) i");
+    admin.run("CALL system.rebalance()");
+    assertThat(admin.run("SELECT sum(weight) > 100 * 65536 / 32 FROM system.tiles")).containsExactly("t");
+    admin.run("DROP TABLE heavy");
+  }
+
+  @Test
   void testAnotherColumnCanPlaceTheRows() throws SQLException {
     create("twice");
     admin.run("ALTER TABLE twice ADD label geometry DEFAULT 'POINT(1 1)'");

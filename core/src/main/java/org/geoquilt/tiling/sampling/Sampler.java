@@ -15,6 +15,9 @@ public final class Sampler {
   /** What a shape costs before its first vertex, in points. */
   private static final double SHAPE_WEIGHT = 32;
 
+  /** So many bytes of pixels take about the room of a point, and the time too. */
+  private static final double PIXEL_BYTES_A_POINT = 16;
+
   private static final int KEYS_PER_WORKER = 1024;
   private static final int SHAPES_PER_WORKER = 1024;
 
@@ -49,6 +52,13 @@ public final class Sampler {
   /** One row, whose geometry may be null if it is a point. */
   public void add(Geometry geometry, Presence row) {
     add(row, geometry == null ? 0 : geometry.getNumPoints());
+  }
+
+  /** Adds the pixels of a raster, which stands for so many like it, to the weight of its row. */
+  public void addPixels(long homeKey, long bytes, double count) {
+    if (bytes > 0) {
+      addWeight(homeKey, count * (double) bytes / PIXEL_BYTES_A_POINT);
+    }
   }
 
   /** Adds the points that have these keys. */

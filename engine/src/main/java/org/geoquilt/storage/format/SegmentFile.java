@@ -47,6 +47,7 @@ import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.buffer.BlockSource;
 import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.plan.Scan;
 
 /** A segment, read from the bytes of its file. See {@link Blocks} for the format. */
 public final class SegmentFile implements Segment {
@@ -452,6 +453,11 @@ public final class SegmentFile implements Segment {
   @Override
   public long meanBytes(int column) {
     return column == placing ? 0 : columnAt(column).heldBytes() / Math.max(1, rows());
+  }
+
+  @Override
+  public long rasterBytes(int row) {
+    return placing == Scan.HULL ? blobs[SegmentFields.objects(schema.tiled())].length(row) : 0;
   }
 
   @Override

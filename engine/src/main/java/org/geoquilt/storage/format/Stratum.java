@@ -300,6 +300,11 @@ final class Stratum implements Segment {
   }
 
   @Override
+  public long rasterBytes(int row) {
+    return file.rasterBytes(row);
+  }
+
+  @Override
   public long shapeBytes(int row) {
     return file.shapeBytes(row);
   }

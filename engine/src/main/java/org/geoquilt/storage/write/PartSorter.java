@@ -28,6 +28,7 @@ import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
+import org.geoquilt.plan.Scan;
 
 /**
  * An external merge sort: one part's rows on their way to the workers, in bounded memory: whenever
@@ -140,6 +141,9 @@ public final class PartSorter implements AutoCloseable {
         facts.addTombstone(presences[row]);
       }
       sampler.get().add(shapes[row], presences[row]);
+      if (schema.placing() == Scan.HULL && geometries.get(row) instanceof byte[] raster) {
+        sampler.get().addPixels(presences[row].homeKey(), raster.length, 1);
+      }
     }
     Arrays.stream(summaries).filter(Objects::nonNull).forEach(facts::add);
   }

@@ -103,6 +103,7 @@ public final class WeightSurvey {
   }
 
   private void weighWhole(Segment segment, int row, double count) {
+    sampler.addPixels(segment.homeKey(row), segment.rasterBytes(row), count);
     SpatialForm form = segment.form(row);
     if (form != SpatialForm.GIANT) {
       int vertices =
