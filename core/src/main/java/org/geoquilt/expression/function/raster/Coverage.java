@@ -11,6 +11,9 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
 
 /**
  * Scan conversion: the pixels of a frame that a shape covers, as GDAL finds them. A polygon has
@@ -32,7 +35,12 @@ final class Coverage {
     width = frame.width();
     height = frame.height();
     toPixels = frame.place().inverse();
-    covered = new BitSet(Math.multiplyExact(width, height));
+    if ((long) width * height > Integer.MAX_VALUE) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a skewed raster is too long to clip; cut it into tiles");
+    }
+    HeapGuard.require((long) width * height / Byte.SIZE);
+    covered = new BitSet(width * height);
     draw(shape);
   }
 
