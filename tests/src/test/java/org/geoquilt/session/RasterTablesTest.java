@@ -123,7 +123,8 @@ class RasterTablesTest {
         "CREATE TABLE heavy AS SELECT (substr(tile(-i, -40, 1)::text, 1, 114) || '000100014400'"
             + " || repeat('01', 65536))::raster FROM generate_series(1, 100) i");
     admin.run("CALL system.rebalance()");
-    assertThat(admin.run("SELECT sum(weight) > 100 * 65536 / 32 FROM system.tiles")).containsExactly("t");
+    assertThat(admin.run("SELECT sum(weight) > 100 * 65536 / 32 FROM system.tiles"))
+        .containsExactly("t");
     admin.run("DROP TABLE heavy");
   }
 

@@ -28,7 +28,8 @@ public final class IntegerTotals {
   public int min;
   public int max;
 
-  private final IntBuffer view = ByteBuffer.wrap(pixels).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+  private final IntBuffer view =
+      ByteBuffer.wrap(pixels).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
   private final int[] words = new int[PIECE / 2];
 
   /** Totals the first pixels, without those that have this value. */

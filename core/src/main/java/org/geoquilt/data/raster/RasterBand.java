@@ -65,7 +65,11 @@ public record RasterBand(
 
   /** Does the same, after so many pixels that the array has already. */
   public void read(int column, int row, int count, byte[] into, int before) {
-    bytes.read(offset + (row * width + column) * type.bytes, into, before * type.bytes, count * type.bytes);
+    bytes.read(
+        offset + (row * width + column) * type.bytes,
+        into,
+        before * type.bytes,
+        count * type.bytes);
   }
 
   /** Returns the same band with all its pixels on the heap. */

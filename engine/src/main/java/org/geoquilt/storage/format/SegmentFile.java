@@ -40,6 +40,7 @@ import org.geoquilt.geometry.Fragment;
 import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.runtime.HeapGuard;
 import org.geoquilt.storage.PackedColumn;
 import org.geoquilt.storage.PartIdentity;
@@ -47,7 +48,6 @@ import org.geoquilt.storage.Segment;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.buffer.BlockSource;
 import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.plan.Scan;
 
 /** A segment, read from the bytes of its file. See {@link Blocks} for the format. */
 public final class SegmentFile implements Segment {

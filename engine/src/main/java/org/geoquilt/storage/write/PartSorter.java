@@ -22,13 +22,13 @@ import org.geoquilt.geometry.Grid;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.Presence;
 import org.geoquilt.geometry.SpatialForm;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.runtime.SpareCores;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
-import org.geoquilt.plan.Scan;
 
 /**
  * An external merge sort: one part's rows on their way to the workers, in bounded memory: whenever

@@ -1,13 +1,12 @@
 package org.geoquilt.expression.function.raster;
 
 import org.geoquilt.data.raster.Georeference;
-import org.geoquilt.data.raster.PixelType;
-import org.geoquilt.data.raster.RasterBand;
 import org.geoquilt.data.raster.IntegerTotals;
+import org.geoquilt.data.raster.RasterBand;
 
 /**
- * The count, sum, spread and extremes of a band's pixels. Runs of pixels are gathered into pieces that
- * fit the first-level cache, and the pieces are combined by Chan's formula. For one thread.
+ * The count, sum, spread and extremes of a band's pixels. Runs of pixels are gathered into pieces
+ * that fit the first-level cache, and the pieces are combined by Chan's formula. For one thread.
  */
 final class BandSummary {
   private static final int PIECE = IntegerTotals.PIECE;
@@ -146,7 +145,13 @@ final class BandSummary {
     double present = (double) integers.count;
     double total = (double) integers.sum;
     long spread = integers.count * integers.squares - integers.sum * integers.sum;
-    add(integers.count, total, total / present, (double) spread / present, integers.min, integers.max);
+    add(
+        integers.count,
+        total,
+        total / present,
+        (double) spread / present,
+        integers.min,
+        integers.max);
   }
 
   /** Moves the values that are data to the front, and returns how many there are. */

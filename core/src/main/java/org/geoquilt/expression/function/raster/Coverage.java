@@ -5,15 +5,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.geoquilt.data.raster.Georeference;
 import org.geoquilt.data.type.Geometries;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.HeapGuard;
 import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
-import org.geoquilt.runtime.HeapGuard;
 
 /**
  * Scan conversion: the pixels of a frame that a shape covers, as GDAL finds them. A polygon has
@@ -37,7 +37,8 @@ final class Coverage {
     toPixels = frame.place().inverse();
     if ((long) width * height > Integer.MAX_VALUE) {
       throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a skewed raster is too long to clip; cut it into tiles");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a skewed raster is too long to clip; cut it into tiles");
     }
     HeapGuard.require((long) width * height / Byte.SIZE);
     covered = new BitSet(width * height);
