@@ -70,7 +70,8 @@ final class ColumnParser {
   void decode(int row, byte[] bytes, int from, int to) {
     accept(
         row,
-        stored
+        // A raster is kept as its bytes, so nothing else would notice that they are none.
+        stored && type != Type.RASTER
             ? StoredValues.decode(type, bytes, from, to)
             : BinaryFormat.read(type, bytes, from, to));
   }

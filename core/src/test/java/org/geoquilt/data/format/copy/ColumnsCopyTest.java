@@ -180,6 +180,58 @@ class ColumnsCopyTest {
     return new ColumnBlock(column.size(), List.of(type), List.of(column)).toBytes();
   }
 
+  @Test
+  void testRowsTakenFromABlockAreThoseOfItsBatch() {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 200; trial++) {
+      Batch rows = randomRows(1 + random.nextInt(20), random);
+      int[] wanted = IntStream.range(0, rows.size()).filter(_ -> random.nextBoolean()).toArray();
+
+      assertThat(read(COLUMNS, ColumnBlock.of(TYPES, rows).take(wanted).toBytes()))
+          .isEqualTo(printed(TYPES, rows.take(wanted)));
+    }
+  }
+
+  @Test
+  void testIdsOfAnyWidthAreReplacedAndNothingElse() {
+    List<Type> types = List.of(Type.BIGINT, Type.TEXT);
+    Vector texts = Vector.of(Type.TEXT, "a", "b", "c");
+    for (long span : new long[] {2, 255, 256, 70_000, 1L << 40}) {
+      long[] ids = {9 + span, 9, 10};
+      byte[] frame =
+          ColumnBlock.of(types, new Batch(3, List.of(new LongVector(ids), texts))).toBytes();
+      assertThat(ColumnBlock.idsOf(frame)).isEqualTo(ids);
+
+      ColumnBlock.replaceIds(frame, new long[] {span, 0, 1});
+
+      assertThat(read(List.of(new Column("i", Type.BIGINT), new Column("t", Type.TEXT)), frame))
+          .containsExactly("[" + span + ", a]", "[0, b]", "[1, c]");
+    }
+  }
+
+  @Test
+  void testABackupsColumnOfAnotherTypeIsReadAsItsText() {
+    Batch rows = randomRows(50, new Random(3));
+    ColumnBlock block = ColumnBlock.of(TYPES, rows);
+    for (int column = 0; column < TYPES.size(); column++) {
+      Vector texts =
+          new BlockParser(new Column("t", Type.TEXT), true)
+              .parse(TYPES.get(column), block.columns().get(column));
+
+      assertThat(printed(List.of(Type.TEXT), new Batch(50, List.of(texts))))
+          .isEqualTo(printed(List.of(TYPES.get(column)), rows.select(List.of(column))));
+    }
+  }
+
+  @Test
+  void testABackupsRasterIsChecked() {
+    BlockColumn bytes = BlockColumn.of(Type.BYTEA, Vector.of(Type.BYTEA, (Object) new byte[9]));
+    BlockParser parser = new BlockParser(new Column("r", Type.RASTER), true);
+
+    assertThat(catchThrowableOfType(SqlException.class, () -> parser.parse(Type.RASTER, bytes)))
+        .isNotNull();
+  }
+
   private static Batch randomRows(int size, Random random) {
     List<Vector> columns = new ArrayList<>();
     for (int column = 0; column < TYPES.size(); column++) {
