@@ -599,3 +599,5 @@ The section on two questions of the scaling law is outdated by [scaling-law.md](
 - 32 of the 47 listed questions stayed under the bound in the last three runs. Their limits leave room for a change of placement, and would hide a growth of half or more.
 
 **`ShapeSweepTest` leaves out the functions of rasters**, which are new. `RastersAgainstPostgisTest` compares those, and fails if one of them is in none of its queries. `BackupTest` has one more column, a raster.
+
+**`BackupTest`** relabels a manifest of format 6 as 7, where it relabelled 4 as 6, since [backups now have format 6](backups-by-column.md). It demands the same refusal.

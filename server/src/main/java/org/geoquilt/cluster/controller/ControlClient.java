@@ -107,6 +107,7 @@ public final class ControlClient implements LoadPreparation {
     return rows >= Math.max(LEAST_SMALL_LOAD_ROWS, LEAST_FRACTION * catalog.layout().rowWeight());
   }
 
+  /** See journal/late-loads.md. */
   @Override
   public boolean isWorthSendingAhead(long rows) {
     Layout layout = catalog.layout();
