@@ -2,7 +2,9 @@ package org.geoquilt.optimizer.adaptive;
 
 import static org.geoquilt.plan.PlanBuilder.concat;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.geoquilt.catalog.Snapshot;
@@ -118,10 +120,20 @@ public final class BroadcastSubjoin {
     Plan joined =
         PlanBuilder.spatialJoins(
             withIds, branch.edges().stream().map(edge -> edge.renumber(afterId)).toList());
-    List<Expr> columns = PlanBuilder.columns(joined);
+    // What only the conditions read is often a shape, and would make the rows too large to send.
+    BitSet read =
+        PlanBuilder.inputs(branch.outputs().stream().map(each -> each.renumber(afterId)).toList());
+    read.set(width);
+    List<Type> types = joined.types();
     return new Project(
         new Filter(joined, branch.filter().renumber(afterId)),
-        List.copyOf(columns.subList(width, columns.size())));
+        IntStream.range(width, types.size())
+            .<Expr>mapToObj(
+                column ->
+                    read.get(column)
+                        ? new Expr.Input(column, types.get(column))
+                        : new Expr.Constant(null, types.get(column)))
+            .toList());
   }
 
   /** Empty if they are too many, or cannot be had: the query itself may never reach those rows. */

@@ -33,14 +33,11 @@ import org.geoquilt.plan.Values;
 /**
  * Partition pruning: finds the keys that each {@link Gather} needs, so that a query about one place
  * asks only the workers there. It is static for tables' footprints and constant shapes, and dynamic
- * for shapes that a broadcast has yet to compute.
+ * for shapes that a broadcast has yet to compute. The {@link Windows} may be on any table of a join.
  */
 public final class PartitionPruning {
   /** Cells this much finer than a window cover little else. */
   private static final int DETAIL = 3;
-
-  /** More shapes than this are likely to be everywhere. */
-  private static final int MOST_WINDOWS = 64;
 
   private PartitionPruning() {}
 
@@ -75,64 +72,30 @@ public final class PartitionPruning {
           .reduce(Pruning.NO_KEYS, Pruning::union);
     }
     Table table = snapshot.table(scan.table()).orElseThrow();
-
-    Pruning pruning = new Pruning(table.footprint(), false);
     int tiled = scan.columns().indexOf(Scan.placing(table.columns()));
-    boolean readAtHome = edges.stream().noneMatch(JoinEdge::atReferencePoint);
-    for (JoinEdge edge : edges) {
-      if (edge.needsMatch() && edge.probe().distance() == null && edge.probesWith(tiled)) {
-        pruning = pruning.intersection(near(edge, table.geometry(), readAtHome));
-      }
-    }
-    return pruning;
+    return new Pruning(table.footprint(), false).intersection(near(edges, tiled, table.geometry()));
   }
 
   /**
-   * Every key at which a row that has a match by this edge can be read. If there are few shapes and
-   * they are read at their homes, it is those, and the keys of the points that can have one.
+   * Every key at which a row that passes the edges can be read. If there are few shapes and they
+   * are read at their homes, it is those, and the keys of the points that can pass.
    */
-  private static Pruning near(JoinEdge edge, GeometrySummary probes, boolean readAtHome) {
-    Reach reach = edge.predicate().reach();
+  private static Pruning near(List<JoinEdge> edges, int tiled, GeometrySummary probes) {
+    boolean readAtHome = edges.stream().noneMatch(JoinEdge::atReferencePoint);
     boolean fewShapes =
         probes.shapes() == 0
             || (readAtHome && probes.isMostlyPoints() && !probes.shapeKeys().equals(KeyRanges.ALL));
-    // On the globe an edge may leave its shape's box.
-    double bulge = reach == Reach.GEODESIC && !fewShapes ? probes.bulge() : 0;
-    double span = fewShapes ? 0 : probes.span() + bulge;
-    if (!(edge.side() instanceof JoinSide.BroadcastSide side)
-        || !EnvelopeExpansion.isFaithful(reach, probes.extent())
-        || bulge >= Geodesy.UNBOUNDED) {
-      return Pruning.ALL_KEYS;
-    }
-    Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
-    List<SpatialExchange.File> kept =
-        rows instanceof SpatialExchange.Pull pull ? pull.kept() : List.of();
-    Batch sent =
-        switch (rows) {
-          case Values values -> values.rows();
-          case SpatialExchange.Pull pull -> pull.sent();
-          default -> null;
-        };
-    if (sent == null || sent.size() + kept.size() > MOST_WINDOWS) {
-      return new Pruning(KeyRanges.ALL, sent == null);
-    }
-    BatchIndex index = ComputedSideIndex.index(side.operand(), reach, sent);
-    Set<Integer> srids = new HashSet<>(index.srids());
-    List<Box> windows = new ArrayList<>();
-    IntStream.range(0, index.size()).mapToObj(index::reach).forEach(windows::add);
-    for (SpatialExchange.File file : kept) {
-      srids.addAll(file.srids());
-      windows.addAll(file.cover().boxes());
-    }
-    if (!new SridCheck(reach, srids).accepts(probes.srids())) {
-      return Pruning.ALL_KEYS;
-    }
-    List<Cell> cells = new ArrayList<>();
-    for (Box window : windows) {
-      Box box = window.widen(span, span);
-      cells.addAll(Cell.covering(box.intersection(probes.extent()), kept.isEmpty() ? DETAIL : 1));
+    Windows windows = Windows.of(edges, tiled, probes, fewShapes ? 0 : probes.bulge());
+    KeyRanges keys = KeyRanges.ALL;
+    for (Windows.Cover cover : windows.known()) {
+      List<Cell> cells = new ArrayList<>();
+      for (Box window : cover.boxes()) {
+        Box box = Windows.around(window, fewShapes ? 0 : probes.span(), probes);
+        cells.addAll(Cell.covering(box, cover.isRough() ? 1 : DETAIL));
+      }
+      keys = keys.intersection(KeyRanges.of(cells));
     }
     return new Pruning(
-        KeyRanges.of(cells).union(fewShapes ? probes.shapeKeys() : KeyRanges.NONE), false);
+        keys.union(fewShapes ? probes.shapeKeys() : KeyRanges.NONE), windows.dynamic());
   }
 }

@@ -51,6 +51,15 @@ final class JoinTree {
   Planned from(BaseRelation root) {
     JoinBranch trunk = grow(root, new BitSet(), 0);
     trunk.ownPairsAtReferencePoints();
+    cost +=
+        NetworkCost.ofRoot(
+            root,
+            graph.relations.stream()
+                .filter(other -> !other.equals(root) && !unjoined.relations.contains(other))
+                .filter(other -> other.geometry() != null)
+                .mapToDouble(BaseRelation::storedRows)
+                .max()
+                .orElse(0));
     while (!unjoined.isEmpty()) {
       joinWithoutEdge(trunk);
       followEdges(trunk, new BitSet());

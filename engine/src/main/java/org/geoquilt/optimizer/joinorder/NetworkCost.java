@@ -28,6 +28,16 @@ final class NetworkCost {
     return BROADCAST * rows;
   }
 
+  /**
+   * Of starting from a relation. A giant of a side is found in pieces where the probes are. One of
+   * the root asks every worker along its length, and all its matches come to its home.
+   *
+   * @param joinedRows those of the largest table that the root's edges reach
+   */
+  static double ofRoot(BaseRelation root, double joinedRows) {
+    return root.hasGiants() && root.geometry().hasFarFlungGiants() ? GIANT * joinedRows : 0;
+  }
+
   /** Of searching an indexed side where it lies. */
   static double ofSearch(BaseRelation probes, SpatialCondition condition, BaseRelation side) {
     if (condition.reach() != Reach.INTERSECTION) {

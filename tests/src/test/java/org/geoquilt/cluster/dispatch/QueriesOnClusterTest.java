@@ -68,6 +68,28 @@ class QueriesOnClusterTest {
     assertThat(String.join("\n", analyst.run(sql))).contains("Partial aggregate", "Tiles: 0 of");
   }
 
+  /** The points are read, and no zone that meets the window can reach any of them. */
+  @Test
+  void testWindowOnTheOtherTablePrunesToo() throws SQLException {
+    String sql =
+        "EXPLAIN SELECT count(*) FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)"
+            + " WHERE ST_DWithin(z.geom, ST_Point(-50, -50), 1)";
+    assertThat(String.join("\n", analyst.run(sql))).containsSubsequence("Tiles: 0 of", "Scan spots");
+  }
+
+  @Test
+  void testTableWithFarFlungGiantsIsSearchedAndDoesNotProbe() throws SQLException {
+    analyst.run(
+        """
+        CREATE TABLE streams AS
+          SELECT ST_Buffer(ST_Point(i, 0), CASE WHEN i = 1 THEN 200 ELSE 1 END, 500) AS geom FROM generate_series(1, 30) i;
+        CREATE TABLE fields AS SELECT i AS id, ST_Expand(ST_Point(i, 0), 1) AS geom FROM generate_series(1, 200) i
+        """);
+    String sql =
+        "EXPLAIN SELECT count(*) FROM fields f JOIN streams s ON ST_Intersects(f.geom, s.geom) WHERE f.id = 7";
+    assertThat(String.join("\n", analyst.run(sql))).contains("Scan fields", "Index scan streams");
+  }
+
   @Test
   void aQueryIsListedWithWhatItUsedOfTheGatewayAndOfMemory() throws SQLException {
     String sql = "SELECT count(*) FROM (SELECT id, count(*) FROM spots GROUP BY id) ids";
