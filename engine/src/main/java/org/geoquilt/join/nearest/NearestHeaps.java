@@ -9,6 +9,8 @@ import java.util.PriorityQueue;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import java.util.stream.IntStream;
+import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.operator.memory.MemoryReservation;
@@ -30,7 +32,12 @@ final class NearestHeaps {
   /** The worst of each is at its head. */
   private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
 
+  /** For each full heap, the distance of its worst; NaN for the others, and if that is NULL. */
+  private final double[] farthest;
+
   NearestHeaps(NearestSearch plan, int rows, MemoryReservation memory) {
+    farthest = new double[rows];
+    Arrays.fill(farthest, Double.NaN);
     this.memory = memory;
     count = plan.count();
     order =
@@ -51,6 +58,13 @@ final class NearestHeaps {
         key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
   }
 
+  /** Returns the pairs whose distance alone does not keep them out of the heap of their row. */
+  int[] contenders(long[] rows, DoubleVector distances) {
+    return IntStream.range(0, rows.length)
+        .filter(pair -> distances.isNull(pair) || !(distances.values()[pair] > farthest[(int) rows[pair]]))
+        .toArray();
+  }
+
   /** Offers each pair to the heap of its row. */
   void offer(long[] rows, Batch keys, List<Vector> neighbours) {
     for (int pair = 0; pair < rows.length; pair++) {
@@ -63,6 +77,9 @@ final class NearestHeaps {
       }
       if (heap.size() > count) {
         account(heap.remove(), -1);
+      }
+      if (count > 0 && heap.size() == count && heap.element().keys[0] instanceof Double distance) {
+        farthest[(int) rows[pair]] = distance;
       }
     }
   }
