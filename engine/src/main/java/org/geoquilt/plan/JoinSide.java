@@ -117,8 +117,8 @@ public sealed interface JoinSide {
    * What some rows of an indexed side give after its edges and its filter, found beforehand.
    *
    * @param homes the rows are all that have these home keys
-   * @param rows a row's id and the columns that the edges add, as often as it has output. A
-   *     column that the side's outputs do not read may be NULL
+   * @param rows a row's id and the columns that the edges add, as often as it has output. A column
+   *     that the side's outputs do not read may be NULL
    */
   record MaterializedSubjoin(KeyRanges homes, Batch rows) {
     public static final MaterializedSubjoin NONE =

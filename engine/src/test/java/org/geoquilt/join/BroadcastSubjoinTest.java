@@ -43,7 +43,8 @@ class BroadcastSubjoinTest {
     Expr straddles =
         Expr.and(List.of(test("st_intersects", 1), Expressions.call("not", test("st_covers", 1))));
     Plan chain = new Join(JoinKind.INNER, pairs, tables.get(2).scan(), straddles);
-    Plan task = Optimizer.plan(new Project(chain, List.of(new Expr.Input(6, Type.BIGINT))), snapshot);
+    Plan task =
+        Optimizer.plan(new Project(chain, List.of(new Expr.Input(6, Type.BIGINT))), snapshot);
     while (!(task instanceof SpatialJoin)) {
       task = task.inputs().getFirst();
     }
@@ -55,7 +56,9 @@ class BroadcastSubjoinTest {
 
     Batch sent = ((JoinSide.IndexedSide) join.edge().side()).materialized().rows();
     assertThat(sent.size()).isPositive();
-    assertThat(sent.columns().stream().flatMap(column -> IntStream.range(0, sent.size()).mapToObj(column::get)))
+    assertThat(
+            sent.columns().stream()
+                .flatMap(column -> IntStream.range(0, sent.size()).mapToObj(column::get)))
         .noneMatch(Geometry.class::isInstance);
   }
 
@@ -67,6 +70,8 @@ class BroadcastSubjoinTest {
   private static Expr test(String predicate, int table) {
     int column = 3 * table + RandomTable.GEOMETRY;
     return Expressions.call(
-        predicate, new Expr.Input(column, Type.GEOMETRY), new Expr.Input(column + 3, Type.GEOMETRY));
+        predicate,
+        new Expr.Input(column, Type.GEOMETRY),
+        new Expr.Input(column + 3, Type.GEOMETRY));
   }
 }

@@ -6,10 +6,10 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
-import java.util.stream.IntStream;
 import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
@@ -61,7 +61,9 @@ final class NearestHeaps {
   /** Returns the pairs whose distance alone does not keep them out of the heap of their row. */
   int[] contenders(long[] rows, DoubleVector distances) {
     return IntStream.range(0, rows.length)
-        .filter(pair -> distances.isNull(pair) || !(distances.values()[pair] > farthest[(int) rows[pair]]))
+        .filter(
+            pair ->
+                distances.isNull(pair) || !(distances.values()[pair] > farthest[(int) rows[pair]]))
         .toArray();
   }
 

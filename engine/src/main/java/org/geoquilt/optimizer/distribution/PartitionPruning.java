@@ -1,39 +1,27 @@
 package org.geoquilt.optimizer.distribution;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
-import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.probe.BatchIndex;
-import org.geoquilt.join.probe.ComputedSideIndex;
-import org.geoquilt.join.probe.EnvelopeExpansion;
-import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Gather.Pruning;
 import org.geoquilt.plan.JoinEdge;
-import org.geoquilt.plan.JoinSide;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
-import org.geoquilt.plan.SpatialExchange;
 import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.SpatialShuffle;
-import org.geoquilt.plan.Values;
 
 /**
  * Partition pruning: finds the keys that each {@link Gather} needs, so that a query about one place
  * asks only the workers there. It is static for tables' footprints and constant shapes, and dynamic
- * for shapes that a broadcast has yet to compute. The {@link Windows} may be on any table of a join.
+ * for shapes that a broadcast has yet to compute. The {@link Windows} may be on any table of a
+ * join.
  */
 public final class PartitionPruning {
   /** Cells this much finer than a window cover little else. */

@@ -74,7 +74,8 @@ class QueriesOnClusterTest {
     String sql =
         "EXPLAIN SELECT count(*) FROM spots s JOIN zones z ON ST_Intersects(z.geom, s.geom)"
             + " WHERE ST_DWithin(z.geom, ST_Point(-50, -50), 1)";
-    assertThat(String.join("\n", analyst.run(sql))).containsSubsequence("Tiles: 0 of", "Scan spots");
+    assertThat(String.join("\n", analyst.run(sql)))
+        .containsSubsequence("Tiles: 0 of", "Scan spots");
   }
 
   @Test
