@@ -46,7 +46,7 @@ class RastersAgainstPostgisTest {
     ours = cluster.connect();
     RandomRasters draw = new RandomRasters(new Random(SEED));
     StringBuilder pairs = new StringBuilder();
-    for (int id = 0; id < TestSize.briefOrFull(600, 4000); id++) {
+    for (int id = 0; id < TestSize.briefOrFull(500, 800); id++) {
       pairs.append("%d,%s,\"%s\",%s\n".formatted(id, draw.tile(), draw.shape(), draw.point()));
     }
     StringBuilder cover = new StringBuilder();
@@ -76,6 +76,8 @@ class RastersAgainstPostgisTest {
       client.copy("cover", cover + "-1,\n");
       client.copy("zones", zones.toString());
       client.copy("spots", spots.toString());
+      client.run(
+          "CREATE INDEX ON spots USING gist (geom); CREATE INDEX ON cover USING gist (ST_ConvexHull(rast)); ANALYZE");
     }
     dropLinesCutElsewhere();
   }

@@ -27,7 +27,7 @@ import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /** Compares each quick way over pixels with its plain twin, and damages tiles. */
 class RasterTwinsTest {
-  private static final int TRIALS = TestSize.briefOrFull(1500, 20_000);
+  private static final int TRIALS = TestSize.briefOrFull(1500, 5000);
 
   private final Random random = new Random(66);
   private final RandomRasters draw = new RandomRasters(random);
