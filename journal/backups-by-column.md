@@ -22,12 +22,12 @@ So this compares CPU, and hides what runs in parallel. The floors are for six co
 
 | | release 0.4, s | now | by the medians | floor | CPU, s: release 0.4 | now |
 |---|---|---|--:|--:|--:|--:|
-| a backup | 7.3, 4.7 | 3.4, 5.3 | 1.4 |  | 10.6 | 6.6 |
-| a restore | 14.2, 11.1 | 7.2, 7.5 | 1.7 | 4 | 16.8 | 9.4 |
-| a late load of 4 million rows | 6.6, 5.3 | 3.2, 4.4 | 1.6 |  | 8.3 | 5.6 |
-| `COPY TO` of the join | 12.8, 9.9 | 6.3, 5.4 | 1.9 | 6 | 18.4 | 10.9 |
-| saving it | 9.3, 8.5 | 5.2, 5.2 | 1.7 | 4 | 16.8 | 9.7 |
-| `query --files` | 15.4, 15.2 | 5.4, 5.3 | 2.9 | 7 | 27.9 | 9.8 |
+| a backup | 7.3, 4.7, 6.0 | 3.4, 5.3, 4.2 | 1.4 |  | 10.8 | 7.0 |
+| a restore | 14.2, 11.1, 11.2 | 7.2, 7.5, 6.3 | 1.6 | 4 | 17.1 | 9.4 |
+| a late load of 4 million rows | 6.6, 5.3, 5.3 | 3.2, 4.4, 3.9 | 1.4 |  | 8.2 | 6.0 |
+| `COPY TO` of the join | 12.8, 9.9, 11.2 | 6.3, 5.4, 6.4 | 1.8 | 6 | 18.1 | 11.3 |
+| saving it | 9.3, 8.5, 9.9 | 5.2, 5.2, 6.1 | 1.8 | 4 | 18.0 | 9.8 |
+| `query --files` | 15.4, 15.2, 15.9 | 5.4, 5.3, 5.8 | 2.9 | 7 | 28.7 | 10.1 |
 
 **No floor is met here.** The backup takes 103 MiB, where it took 119.
 

@@ -5,7 +5,7 @@ A join by distance wrote 22 GB of shuffle files in 20 s, and sent no row. The fi
 
 | option | verdict |
 |---|---|
-| A better estimate | No estimate foresees a crowd. In Atlas, a few of the first hundred sightings have most of their pairs |
+| A better estimate | No estimate foresees a crowd. Below, 128 sightings had over a million pairs |
 | Always begin with a small run, and extrapolate | Every export would pay for counting the ids and for a second scan, and a later crowd would still be unbounded. Not built |
 | Count each run's rows first | It does the join twice. Not built |
 | **Try it, with a budget for each task** | Chosen. An export of the expected size pays nothing, and the bound holds whatever the data |

@@ -22,7 +22,7 @@ The last two lines kept their runs off the disk, which was [given up](#what-lost
 | cause | its CPU before, s | now |
 |---|--:|---|
 | For 400 workers the sample keeps 3.3 million keys, and they were objects. With six workers it keeps 49,000, so no earlier profile showed this | 0.5 in the collector | They are longs, and the collector takes 0.05 |
-| The session waited for each batch's sketches, and so for a thread to be scheduled, a thousand times | little, but 0.6 s of wall time among busy cores | They queue in a `Backlog` |
+| The session waited for each batch's sketches, and so for a thread to be scheduled, a thousand times | little, but probably most of the 0.6 s between the last two lines above | They queue in a `Backlog` |
 | One thread sorted the runs, and the session waited for it | 0.5 | Three sort at once, and each reads its run back |
 | Lines were found, counted and copied one by one | 0.33 | Plain lines move with one copy, for 0.2 to 0.27 |
 | Nothing was sent before the last row | | See below |
