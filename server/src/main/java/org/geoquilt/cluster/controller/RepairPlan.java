@@ -77,6 +77,27 @@ final class RepairPlan {
     return copies;
   }
 
+  /**
+   * Marks the repairs that can wait, because a quorum of other workers holds each of their keys.
+   * Those workers carry the queries of the missing one too, and have little time to spare.
+   */
+  static List<Copy> withUrgency(List<Copy> repairs, ReplicaReports reports) {
+    return repairs.stream()
+        .map(copy -> new Copy(copy.log(), copy.ranges(), copy.peers(), isHeldTwice(copy, reports)))
+        .toList();
+  }
+
+  private static boolean isHeldTwice(Copy copy, ReplicaReports reports) {
+    KeyRanges once = KeyRanges.NONE;
+    KeyRanges twice = KeyRanges.NONE;
+    for (String peer : copy.peers()) {
+      KeyRanges held = reports.held(peer, copy.log()).intersection(copy.ranges());
+      twice = twice.union(once.intersection(held));
+      once = once.union(held);
+    }
+    return twice.contains(copy.ranges());
+  }
+
   /** They may have spares for the bad blocks of the worker's own corrupt file. */
   private static Stream<String> damagedPeers(String worker, ReplicaReports reports) {
     return reports.inventories().keySet().stream()

@@ -68,7 +68,8 @@ final class Repairer {
     if (pollInterval.isDue(observed.workers.size()) || !observed.workers.equals(handled.workers)) {
       repairAll(observed.layout);
     } else if (!observed.layout.equals(handled.layout)) {
-      RepairPlan.copies(observed.layout, observed.logs, fanOut.reports()).forEach(this::start);
+      ReplicaReports reports = fanOut.reports();
+      start(RepairPlan.copies(observed.layout, observed.logs, reports), reports);
     } else if (!observed.logs.equals(handled.logs)) {
       if (nanos.getAsLong() - restsUntil < 0) {
         return;
@@ -90,7 +91,7 @@ final class Repairer {
         fanOut.failures().forgive(worker);
       }
     }
-    copies.forEach(this::start);
+    start(copies, reports);
   }
 
   private void repairNew(Observation observed) {
@@ -105,9 +106,13 @@ final class Repairer {
             .map(log -> log.after(known.getOrDefault(log.storage(), 0L)).footprint())
             .reduce(KeyRanges.NONE, KeyRanges::union);
     ReplicaReports reports = fanOut.reportsAt(observed.layout, keys);
-    RepairPlan.copies(observed.layout, added, reports).forEach(this::start);
+    start(RepairPlan.copies(observed.layout, added, reports), reports);
     int further = Math.max(0, reports.inventories().size() - WORKERS_WITHOUT_REST);
     restsUntil = nanos.getAsLong() + further * REST_PER_WORKER.toNanos();
+  }
+
+  private void start(Map<String, List<Replicas.Copy>> orders, ReplicaReports reports) {
+    orders.forEach((worker, copies) -> start(worker, RepairPlan.withUrgency(copies, reports)));
   }
 
   private void start(String worker, List<Replicas.Copy> copies) {

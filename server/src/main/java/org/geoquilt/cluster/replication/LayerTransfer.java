@@ -90,7 +90,7 @@ final class LayerTransfer {
         gap,
         Maps.toMap(
             List.of(outputs), output -> store.newMergedPart(log.storage(), output.hasTombstones())),
-        false,
+        SegmentProtocol.Yielding.NEVER,
         false);
   }
 

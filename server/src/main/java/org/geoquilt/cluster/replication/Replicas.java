@@ -19,8 +19,14 @@ public interface Replicas {
   /**
    * Fetch whatever the worker lacks of a log's rows in some ranges, from any of these peers. What
    * none of them gives, it salvages from corrupt files. The log is not abridged.
+   *
+   * @param canWait whether no load or query needs it, so that the peers' queries go first
    */
-  record Copy(ChangeLog log, KeyRanges ranges, List<String> peers) {
+  record Copy(ChangeLog log, KeyRanges ranges, List<String> peers, boolean canWait) {
+    public Copy(ChangeLog log, KeyRanges ranges, List<String> peers) {
+      this(log, ranges, peers, false);
+    }
+
     /** A copy of a part that is not committed yet. */
     public Copy(long part, KeyRanges ranges, List<String> peers) {
       this(ChangeLog.ofPending(List.of(new PartRef(part, false, ranges))), ranges, peers);

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.geoquilt.cluster.replication.SegmentProtocol.Yielding;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
@@ -65,11 +66,12 @@ final class SegmentFetch {
 
   private void copy(Replicas.Copy copy) {
     ChangeLog log = copy.log();
+    Yielding yielding = throttled ? Yielding.UNLESS_OVERLOADED : copy.canWait() ? Yielding.ALWAYS : Yielding.NEVER;
     fetchFromEach(
         copy,
         (peer, keys) -> {
           fetchPending(peer, log, keys);
-          fillGaps(peer, log, keys, false);
+          fillGaps(peer, log, keys, false, yielding);
         });
     if (!isAbandoned() && !lacking(copy).isEmpty()) {
       List<PeerShelf> shelves =
@@ -78,8 +80,8 @@ final class SegmentFetch {
               .toList();
       store.salvage().recover(copy.log(), copy.ranges(), shelves);
       // Prefixes and single parts are the last resort, since any peer that is behind has some.
-      fetchFromEach(copy, (peer, keys) -> fillGaps(peer, log, keys, true));
-      fetchFromEach(copy, (peer, keys) -> fetchListed(peer, log, keys));
+      fetchFromEach(copy, (peer, keys) -> fillGaps(peer, log, keys, true, yielding));
+      fetchFromEach(copy, (peer, keys) -> fetchListed(peer, log, keys, yielding));
     }
   }
 
@@ -157,7 +159,7 @@ final class SegmentFetch {
   }
 
   /** Unites a change whose parts lie on different workers, as the one that an upgrade makes may. */
-  private void fetchListed(String peer, ChangeLog log, KeyRanges keys) {
+  private void fetchListed(String peer, ChangeLog log, KeyRanges keys, Yielding yielding) {
     for (LayerMap.Gap gap : store.layers().gaps(log, keys)) {
       for (Change change : log.changes()) {
         if (gap.from() < change.version() && change.version() <= gap.through()) {
@@ -169,8 +171,8 @@ final class SegmentFetch {
               .attached()
               .forEach(
                   source -> {
-                    fillGaps(peer, source, gap.keys(), false);
-                    fetchListed(peer, source, gap.keys());
+                    fillGaps(peer, source, gap.keys(), false, yielding);
+                    fetchListed(peer, source, gap.keys(), yielding);
                   });
         }
       }
@@ -190,19 +192,19 @@ final class SegmentFetch {
     }
   }
 
-  private void fillGaps(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix) {
-    store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix));
+  private void fillGaps(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix, Yielding yielding) {
+    store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix, yielding));
   }
 
   /** A peer may need several layers to give all that it has of one gap. */
-  private void fill(String peer, ChangeLog log, LayerMap.Gap gap, boolean takesPrefix) {
+  private void fill(String peer, ChangeLog log, LayerMap.Gap gap, boolean takesPrefix, Yielding yielding) {
     KeyRanges given;
     try (var call =
         peers.open(
             peer,
             SegmentProtocol.EXPORT_LAYER,
             LayerTransfer.request(store, log, gap, Rewrite.Output.values())
-                .throttledIf(throttled)
+                .withYielding(yielding)
                 .takingPrefixIf(takesPrefix))) {
       given =
           LayerTransfer.receive(
@@ -213,7 +215,7 @@ final class SegmentFetch {
           peer,
           log,
           new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()),
-          takesPrefix);
+          takesPrefix, yielding);
     }
   }
 

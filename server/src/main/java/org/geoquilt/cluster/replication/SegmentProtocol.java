@@ -83,9 +83,17 @@ public final class SegmentProtocol {
 
   record Share(long part, KeyRanges ranges) {}
 
+  /** When the giver of a layer lets its queries go first. */
+  enum Yielding {
+    NEVER,
+    /** A move is what ends an overload. */
+    UNLESS_OVERLOADED,
+    /** A repair adds no worker, and may itself be what overloads the giver. */
+    ALWAYS
+  }
+
   /**
-   * Asks for a layer that fills a gap, in segments of these parts. If it is throttled, the giver
-   * spares its queries.
+   * Asks for a layer that fills a gap, in segments of these parts.
    *
    * @param takesPrefix whether a layer that ends before the gap does will do
    */
@@ -93,14 +101,14 @@ public final class SegmentProtocol {
       ChangeLog log,
       LayerMap.Gap gap,
       Map<Rewrite.Output, Long> parts,
-      boolean throttled,
+      Yielding yielding,
       boolean takesPrefix) {
-    LayerShare throttledIf(boolean wanted) {
+    LayerShare withYielding(Yielding wanted) {
       return new LayerShare(log, gap, parts, wanted, takesPrefix);
     }
 
     LayerShare takingPrefixIf(boolean wanted) {
-      return new LayerShare(log, gap, parts, throttled, wanted);
+      return new LayerShare(log, gap, parts, yielding, wanted);
     }
   }
 

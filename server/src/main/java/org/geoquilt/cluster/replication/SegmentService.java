@@ -293,7 +293,11 @@ public final class SegmentService implements AutoCloseable {
       IncomingCall<SegmentProtocol.LayerShare, SegmentProtocol.LayerChunk> call) {
     Runnable pause =
         new BackgroundThrottle(
-            () -> share.throttled() && coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean());
+            switch (share.yielding()) {
+              case NEVER -> () -> false;
+              case UNLESS_OVERLOADED -> () -> coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean();
+              case ALWAYS -> coresAreBusy;
+            });
     LayerTransfer.send(store, share, call::send, pause);
     return new EmptyMessage();
   }

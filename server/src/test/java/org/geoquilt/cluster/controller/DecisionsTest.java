@@ -135,6 +135,18 @@ class DecisionsTest {
   }
 
   @Test
+  void testRepairCanWaitOnlyWhileTwoOthersHoldItsRows() {
+    assertThat(repairOfFirst(reports("bc", "a")).canWait()).isTrue();
+    assertThat(repairOfFirst(reports("b", "ac")).canWait()).isFalse();
+    assertThat(repairOfFirst(reports("b", "a")).canWait()).isFalse();
+  }
+
+  private static Copy repairOfFirst(ReplicaReports reports) {
+    List<Copy> copies = RepairPlan.copies(layout("abc"), LOGS, reports).get("a");
+    return RepairPlan.withUrgency(copies, reports).getFirst();
+  }
+
+  @Test
   void aSpareCopyStaysWhileAReplicaIsBehindOrSilentOrItsLayoutIsPinned() {
     Snapshot now = snapshot(layout("abc"), PARTS);
     Retention latest = new Retention(9, List.of(now));
