@@ -202,6 +202,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   /** Ends when the follower does. Catching up with a new leader may take long, and is not timed. */
   private void watch(Follower follower) {
     leaderWatch.begin();
+    long due = System.nanoTime();
     while (follower.equals(following) && !closed) {
       if (isInQuorum() && leaderWatch.tick()) {
         LOG.warn("this server leaves ZooKeeper's leader, which is silent or keeps stopping");
@@ -212,7 +213,10 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         }
         return;
       }
-      Uninterruptibles.sleepUninterruptibly(LeaderWatch.TICK);
+      // A late waking does not stretch the ticks, but those of a longer pause are never made up.
+      long now = System.nanoTime();
+      due = now + Math.max(0, due + LeaderWatch.TICK.toNanos() - now);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(due - now));
     }
   }
 
