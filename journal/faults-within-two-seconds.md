@@ -16,7 +16,7 @@ One silence of 600 ms is enough, and so are a few of 300 ms in a row. A follower
 | **The debt, with pings every 50 ms and 250 ms free** | built |
 
 `Follower` cannot be extended, so the watch hears of packets through `QuorumPeer.isRunning`, which the follower's loop calls. `EmbeddedZooKeeperTest` fails if that stops.
-I expected the crawling server to win the next election, and planned to keep it out. In two runs it never did, since the others finish within its pause.
+I expected the crawling server to win the next election, and planned to keep it out. In two runs it never did, since the others finish within its pause. [It did in a later run](bugs/crawling-leader-wins-again.md).
 
 A committer that looks stuck keeps its role for 3 s more if the challenger's own read and write of the catalog took over 250 ms (from daf26103). `SlowCatalogTest` shows that; its gain was not timed by itself.
 

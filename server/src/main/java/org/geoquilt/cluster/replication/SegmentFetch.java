@@ -66,7 +66,8 @@ final class SegmentFetch {
 
   private void copy(Replicas.Copy copy) {
     ChangeLog log = copy.log();
-    Yielding yielding = throttled ? Yielding.UNLESS_OVERLOADED : copy.canWait() ? Yielding.ALWAYS : Yielding.NEVER;
+    Yielding yielding =
+        throttled ? Yielding.UNLESS_OVERLOADED : copy.canWait() ? Yielding.ALWAYS : Yielding.NEVER;
     fetchFromEach(
         copy,
         (peer, keys) -> {
@@ -192,12 +193,14 @@ final class SegmentFetch {
     }
   }
 
-  private void fillGaps(String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix, Yielding yielding) {
+  private void fillGaps(
+      String peer, ChangeLog log, KeyRanges keys, boolean takesPrefix, Yielding yielding) {
     store.layers().gaps(log, keys).forEach(gap -> fill(peer, log, gap, takesPrefix, yielding));
   }
 
   /** A peer may need several layers to give all that it has of one gap. */
-  private void fill(String peer, ChangeLog log, LayerMap.Gap gap, boolean takesPrefix, Yielding yielding) {
+  private void fill(
+      String peer, ChangeLog log, LayerMap.Gap gap, boolean takesPrefix, Yielding yielding) {
     KeyRanges given;
     try (var call =
         peers.open(
@@ -215,7 +218,8 @@ final class SegmentFetch {
           peer,
           log,
           new LayerMap.Gap(gap.keys().minus(given), gap.from(), gap.through()),
-          takesPrefix, yielding);
+          takesPrefix,
+          yielding);
     }
   }
 

@@ -295,7 +295,8 @@ public final class SegmentService implements AutoCloseable {
         new BackgroundThrottle(
             switch (share.yielding()) {
               case NEVER -> () -> false;
-              case UNLESS_OVERLOADED -> () -> coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean();
+              case UNLESS_OVERLOADED ->
+                  () -> coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean();
               case ALWAYS -> coresAreBusy;
             });
     LayerTransfer.send(store, share, call::send, pause);

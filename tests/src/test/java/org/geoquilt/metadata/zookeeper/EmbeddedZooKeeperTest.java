@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -222,13 +221,19 @@ class EmbeddedZooKeeperTest {
     for (int election = 0; deposed != 3 || leader == 3; election++) {
       assertThat(election).as("elections before the third has given way").isLessThan(20);
       deposed = leader;
-      EmbeddedZooKeeper server = servers.get(deposed);
-      Optional<Leadership> term = server.leadership();
-      for (LearnerHandler follower : term.map(Leadership::getLearners).orElse(List.of())) {
+      depose(servers.get(deposed));
+      leader = awaitLeader();
+    }
+  }
+
+  /** Followers may be back before their leader has missed them, and are then cut off again. */
+  private static void depose(EmbeddedZooKeeper server) throws IOException {
+    Optional<Leadership> term = server.leadership();
+    while (term.isPresent() && server.leadership().equals(term)) {
+      for (LearnerHandler follower : term.get().getLearners()) {
         follower.getSocket().close();
       }
-      await(() -> term.isEmpty() || !server.leadership().equals(term));
-      leader = awaitLeader();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
     }
   }
 
