@@ -33,14 +33,12 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 ## With a case that CI does not run
 
 - `silent-sockets-block-the-console` depends on timing. Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). No fix was tried.
-- `update-of-a-key-deadlocks-with-its-reinsertion`: a block that deletes a key and inserts it again gets 40P01 if another session's `UPDATE` waits to take that key. Release 0.4 has it too. [No fix was tried](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md).
 
 ## Without a test
 
 **Lost data**
 
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
-- By reading, a small load that waits at the committer throughout a forced recovery [may have read lost commits](bugs/catalog-outage-ends-every-session.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
 - A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
 
@@ -48,33 +46,24 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 - The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
 - PostgreSQL rejects [194 statements of its suite](regress-before-release-0.4.md) that are answered here.
-- A sample by `gen_random_uuid()`, or in a subquery that is correlated across two levels, is [still drawn for pairs](bugs/sample-of-a-view-draws-for-pairs.md).
-- By reading, a volatile subquery in a view or policy that `DO UPDATE` reads is [drawn for each chunk](bugs/subquery-is-drawn-for-each-chunk.md).
 - A `regclass` name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one mention of it is read as two types.
-- `ST_ConcaveHull` [differs from PostGIS](bugs/small-shape-differences.md) for 9 of 1,100 random sets.
-- A CSV export writes a main geometry without an SRID like one in 4326.
+- `ST_ConcaveHull` can [break ties otherwise than PostGIS](bugs/small-shape-differences.md), as on a lattice.
 
 **Security**
 
-- A rollup's build still runs [cheap arithmetic on deleted shapes](bugs/rollups-compute-on-hidden-shapes.md). Nobody has tried to read one that way.
 - A plain `SELECT` [gives rows by place](bugs/shards-follow-hidden-places.md), so a table that a client loads from them keeps that order. Files, `COPY TO` and saved results do not.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
 
-- On one starved core, failed lock calls move the committer's role every few seconds, and [a feed collapses](round-trips-of-a-load.md). In one run two clients heard nothing for 180 s.
 - On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
-- By reading, a slow commit can end in 53000 while two gateways both act as the committer.
-- In one check of the promises, two workers kept a deleted scratch file open for minutes after all tables were dropped.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
-- Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. `COPY TO` of a join that multiplies its rows sends nothing until all are computed, and one such spilled 22 GB.
-- psql's `\l+` fails for lack of the role `pg_read_all_stats`.
+- Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. An export with `ORDER BY`, a grouping, or a right or full join [sends nothing until all its rows are computed](exports-in-runs.md).
 - A worker cannot compute with, sort or merge a value that does not fit its heap (53200). Such a value can be selected, backed up and restored.
 - `FETCH` gives 0A000 for the portal of a change, and `CLOSE ALL` closes no portal. A path such as `host:folder`, without a slash, counts as local.
 - Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
 - A policy in a backup that 0.3 wrote is restored closed beside a later overload. `restore --snapshot` closes all tables if any role, owner or policy has changed since the snapshot.
-- A dead gateway's shuffle files stay for five minutes.
 - The promise that 58000 names a tile has been narrowed to roles that may see tiles, because the name can tell where hidden rows lie.
 - Four [contradictions between pages](contradictions.md) are open.
 
@@ -82,7 +71,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 - `viewport` [costs a worker about a third more](rollups.md).
 - Two joins of `bench/one-worker`, `protected_share` and `weekend_circle`, [take about half as long again](costs-by-turns.md).
-- Three random questions of `ScalingLawTest` [send 4 to 13 times the bytes](changed-tests.md#two-questions-of-the-scaling-law) through one node, and one of its limits was raised.
 - A nearest search with `OFFSET` beside a selective equality takes [0.7 s in place of 0.2](attack-on-the-searched-joins.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 - On 96 aged workers, joins that nobody tuned for gave [5.7 queries a second](where-the-time-goes.md), where release 0.4 gave 7.9 on fresh ones.
