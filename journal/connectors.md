@@ -19,7 +19,7 @@ The harness is not kept, since it is mostly those programs' SQL. The transcript 
 **Arrays of two dimensions have types of their own,** for text, names, integers and floats. Clients are told the ordinary array's OID. Nested lists in the ordinary types would have been less code, but every function of arrays would then have counted or indexed them wrongly, in silence.
 With their own types, a function that does not know them is refused. `regexp_matches`, with which martin reads the versions, returns its rows through the same type.
 
-**Named and omitted arguments are rewritten to positional ones** before either inliner sees a call. The rewrite knows no types, so overloads must differ by their counts or names. Defaults are constants, since their text goes into the caller's statement.
+**Named and omitted arguments are rewritten to positional ones** before either inliner sees a call. The rewrite knows no types, so it refuses a call whose [overloads of one count differ in their names or defaults](bugs/named-argument-calls-another-overload.md). Defaults are constants, since their text goes into the caller's statement.
 Views and policies refuse such calls. Storing the rewritten call would keep a default that PostgreSQL lets `CREATE OR REPLACE` change. The issue did not ask for defaults, but pg_tileserv calls with only the arguments that a URL has. `OUT` parameters are left out: `RETURNS TABLE` says the same to martin.
 
 **A line of one point** cannot exist in JTS.

@@ -102,6 +102,29 @@ class SqlFunctionsTest {
   }
 
   @Test
+  void testNamedOrOmittedArgumentsNeverReachAnotherOverload() throws SQLException {
+    sql.run(
+        """
+        CREATE FUNCTION reach(metres float8) RETURNS text RETURN 'metres';
+        CREATE FUNCTION reach(cells int) RETURNS text RETURN 'cells';
+        CREATE FUNCTION half(n float8) RETURNS text RETURN 'real';
+        CREATE FUNCTION half(n int) RETURNS text RETURN 'whole';
+        CREATE FUNCTION pad(n int, width float8 DEFAULT 2) RETURNS text RETURN 'default';
+        CREATE SCHEMA later;
+        CREATE FUNCTION later.pad(n int, width int) RETURNS text RETURN 'later';
+        SET search_path = public, later
+        """);
+    try {
+      assertThat(sql.failure("SELECT reach(metres => 5)")).isEqualTo("0A000");
+      assertThat(sql.failure("SELECT pad(1)")).isEqualTo("0A000");
+      assertThat(sql.run("SELECT half(n => 1), half(n => 1.5), reach(5), public.pad(1), pad(1, 2)"))
+          .containsExactly("whole|real|cells|default|later");
+    } finally {
+      sql.run("RESET search_path");
+    }
+  }
+
+  @Test
   void testBodyCannotChangeItsCallersSession() {
     assertThat(
             sql.failure(

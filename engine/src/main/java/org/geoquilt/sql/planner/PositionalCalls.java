@@ -62,15 +62,25 @@ record PositionalCalls(NameResolver names) {
       return Optional.empty();
     }
     List<List<Token>> given = List.copyOf(FunctionBody.arguments(call, query).values());
+    List<FunctionDefinition> fitting =
+        overloads.stream().filter(each -> fitted(given, each).isPresent()).toList();
     List<String> lists =
-        overloads.stream().flatMap(each -> fitted(given, each).stream()).distinct().toList();
-    if (lists.size() > 1) {
+        fitting.stream().flatMap(each -> fitted(given, each).stream()).distinct().toList();
+    String asGiven = String.join(", ", given.stream().map(Token::written).toList());
+    if (lists.isEmpty() || lists.equals(List.of(asGiven))) {
+      return Optional.empty();
+    }
+    // Types alone choose for the new call, so they must meet no other function and no default.
+    int count = fitting.getFirst().parameters().size();
+    List<FunctionDefinition> rivals =
+        overloads.stream().filter(each -> each.parameters().size() == count).toList();
+    if (lists.size() > 1
+        || (rivals.size() > 1 && (rivals.size() > fitting.size() || count > given.size()))) {
       throw SqlException.unsupported(
           "choosing among overloads of " + call.name() + " by named or omitted arguments",
           "Give the schema, and all arguments by position.");
     }
-    String asGiven = String.join(", ", given.stream().map(Token::written).toList());
-    return lists.stream().findAny().filter(list -> !list.equals(asGiven));
+    return Optional.of(lists.getFirst());
   }
 
   /** Returns the arguments for this function, or nothing if it cannot take these. */
