@@ -92,18 +92,30 @@ class NamespaceBackupTest extends RestoreFixture {
 
   @Test
   void testFunctionComesBackWithItsCommentAndDefaults() throws Exception {
+    String odd = "\"a.b\".\"O\"\"dd\"";
     sql.run(
-        "CREATE FUNCTION f(a int, b text DEFAULT 'x') RETURNS text RETURN a || b; COMMENT ON FUNCTION f IS 'saved'");
-    String query = "SELECT f(1), obj_description('f'::regproc::oid, 'pg_proc')";
+        """
+        CREATE FUNCTION f(a int, b text DEFAULT 'x') RETURNS text RETURN a || b;
+        COMMENT ON FUNCTION f IS 'saved';
+        CREATE SCHEMA "a.b";
+        CREATE FUNCTION %1$s(geometry, name[], char(2), timestamptz) RETURNS int RETURN 1;
+        COMMENT ON FUNCTION %1$s IS 'it''s odd'
+        """
+            .formatted(odd));
+    String query =
+        "SELECT f(1), description FROM pg_description JOIN pg_proc p ON p.oid = objoid ORDER BY 2";
     trip.run(backup);
-    assertThat(sql.run(query)).containsExactly("1x|saved");
-
-    sql.run("COMMENT ON FUNCTION f IS 'later'");
+    sql.run("DROP FUNCTION f; DROP SCHEMA \"a.b\" CASCADE");
     try (Connection connection = cluster.connect()) {
       new Restore(connection, backup).run();
+      assertThat(sql.run(query)).containsExactly("1x|it's odd", "1x|saved");
+
+      sql.run("COMMENT ON FUNCTION f IS 'later'");
+      new Restore(connection, backup).run();
+      assertThat(sql.run(query)).containsExactly("1x|it's odd", "1x|later");
+    } finally {
+      sql.run("DROP FUNCTION IF EXISTS f; DROP SCHEMA IF EXISTS \"a.b\" CASCADE");
     }
-    assertThat(sql.run(query)).containsExactly("1x|later");
-    sql.run("DROP FUNCTION f");
   }
 
   @Test

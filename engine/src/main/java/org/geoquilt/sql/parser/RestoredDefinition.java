@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -139,7 +140,10 @@ record RestoredDefinition(String kind, String name) {
           procedure.equals("system.advance")
               && arguments.size() == 2
               && is("counter", arguments.getFirst());
-      case Statement.Comment comment -> is("comment", comment.table().listed());
+      case Statement.Comment comment ->
+          is(
+              comment.kind() == RelationKind.FUNCTION ? "function comment" : "comment",
+              comment.table().listed());
       case Statement.CreateIndex index -> is("index", index.table().listed());
       case Statement.CreateSequence create ->
           !create.ifNotExists()
