@@ -12,7 +12,7 @@ A gateway now records each write's steps for the Flight Recorder (`org.geoquilt.
 | slowest 1% | 799 | 37 | 584 | 109 |
 | slowest 1% of a spike | 1,848 | 106 | 1,352 | 221 |
 
-No write waited for admission or for the gateway's processors, which had been our first guesses. None was put off or held.
+No write there waited for admission or for [the gateway's processors](what-writes-cost.md#loads-beside-too-many-queries), which had been our first guesses. None was put off or held.
 The pins took 7 round trips when those were quick, and 13 to 16 when they were slow, for three reasons.
 
 1. A round of pins asked for the read index, polled its server, read the head, read the changed tables' indexes, and read their last changes. That is five round trips in series. When they are slow, *every* round finds a new commit.

@@ -22,6 +22,9 @@ Each pair ran at the same time on two cores of a busy machine, once. The last tw
 
 The chosen run also had a fixed threshold for marking, of 55%. Its pauses were 22 ms at the median and 63 at the p99, against 20 and 65, and the longest was 100 ms. Its one cycle marked for 0.7 s beside the queries, and took the old generation from 1,136 to 734 MB.
 
+The product leaves that threshold to G1. So set, and with the guard's change, a worker ran for twelve minutes with three cycles and no full collection. Its longest pause was 99 ms.
+One with 1.5 GiB survived the first 24 cases of `bench hard hostile`, and their bystanders got every answer. The rest were not run.
+
 | not built | why |
 |---|---|
 | ZGC or Shenandoah | They were not timed, since G1 already cost nothing. Both would also remove the young pauses, which take 1.5% of the time, and add barriers to every load of a reference |

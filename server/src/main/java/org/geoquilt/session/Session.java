@@ -193,7 +193,7 @@ public final class Session implements Backend.Target, AutoCloseable {
     access.relax();
     cancellation.begin(settings.duration(Setting.STATEMENT_TIMEOUT), access.timeLimit());
     try {
-      services.driver().cpuShares().begin(access.name(), cancellation::check);
+      services.driver().cpuShares().begin(access.name(), runner.isWriter(), cancellation::check);
     } catch (SqlException cancelled) {
       CpuShares.end();
       // The work may be to go back to one. Any other statement finds the cancellation itself.

@@ -46,6 +46,7 @@ final class StatementRunner {
   private final TransactionControl control;
   private final Runnable checkpoint;
   private final StatementDispatch dispatch;
+  private boolean isWriter;
 
   StatementRunner(SessionState session, Runnable checkpoint, Consumer<SqlException> endSession) {
     this.session = session;
@@ -112,7 +113,18 @@ final class StatementRunner {
     access.require(RequiredRoles.indispensableFor(command.statement(), access.role()));
   }
 
+  /** Whether it has changed rows since its last query. Its next statement then probably will. */
+  boolean isWriter() {
+    return isWriter;
+  }
+
   StatementResult execute(Command command, List<Expr.Constant> parameters) {
+    isWriter =
+        switch (command.statement()) {
+          case Statement.Change _, Statement.CopyFrom _ -> true;
+          case Statement.Plannable _ -> false;
+          case null, default -> isWriter;
+        };
     if (!StatementKinds.isListedAsWrite(command.statement())) {
       control.listedWrites().leaveUncommitted();
       if (command.statement() instanceof Statement.Set set

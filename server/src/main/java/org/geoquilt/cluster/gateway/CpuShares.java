@@ -27,6 +27,9 @@ import org.geoquilt.runtime.Checkpoint;
  * <p>Statements that wait half done may hold all that they have allocated, outside any budget.
  * While that is much, and the heap is filling, their user starts no more.
  *
+ * <p>A user's sessions that write have places of their own, so that a feed never waits behind the
+ * queries of its own user.
+ *
  * <p>A thread that blocks loses its place to the next. So it may wait for anything without telling,
  * and nothing can deadlock here. One that computes keeps it, however long it stays away from its
  * checkpoint, or a user could have any number of those.
@@ -104,6 +107,8 @@ public final class CpuShares {
       return cpu - cpuAtStart;
     }
   }
+
+  private record Account(String user, boolean writes) {}
 
   private final class User {
     final Lane ofShort = new Lane(this::shortPlaces);
@@ -220,7 +225,7 @@ public final class CpuShares {
 
   private final int cores;
   private final BooleanSupplier heapIsFilling;
-  private final Map<String, User> users = new ConcurrentHashMap<>();
+  private final Map<Account, User> users = new ConcurrentHashMap<>();
 
   CpuShares(int cores, BooleanSupplier heapIsFilling) {
     this.cores = cores;
@@ -228,13 +233,13 @@ public final class CpuShares {
   }
 
   /** This thread starts some work for the user, once it is its turn. {@link #end} must follow. */
-  public void begin(String user, Runnable stopIfCancelled) {
+  public void begin(String user, boolean writes, Runnable stopIfCancelled) {
     end();
     if (Thread.currentThread().isVirtual()) {
       // It has no CPU clock, and leaves all real work to one that has.
       return;
     }
-    Work work = new Work(users.computeIfAbsent(user, _ -> new User()));
+    Work work = new Work(users.computeIfAbsent(new Account(user, writes), _ -> new User()));
     CURRENT.set(work);
     work.user.ofShort.enter(work, stopIfCancelled);
   }

@@ -40,7 +40,7 @@ class CpuSharesTest {
             .daemon()
             .start(
                 () -> {
-                  shares.begin("ann", () -> {});
+                  shares.begin("ann", false, () -> {});
                   work.run();
                   CpuShares.end();
                 }));
@@ -64,7 +64,7 @@ class CpuSharesTest {
         < THREADS - 1) {
       Thread.sleep(1);
     }
-    shares.begin("bob", CpuSharesTest::refuseToWait);
+    shares.begin("bob", false, CpuSharesTest::refuseToWait);
   }
 
   @Test
@@ -93,7 +93,7 @@ class CpuSharesTest {
             }
           });
     }
-    shares.begin("ann", () -> {});
+    shares.begin("ann", false, () -> {});
     assertThatThrownBy(
             () -> {
               while (true) {
@@ -165,10 +165,11 @@ class CpuSharesTest {
           });
     }
     areLong.await();
-    shares.begin("ann", () -> {});
+    shares.begin("ann", false, () -> {});
     heapIsFilling = true;
-    shares.begin("bob", CpuSharesTest::refuseToWait);
-    assertThatThrownBy(() -> shares.begin("ann", CpuSharesTest::refuseToWait))
+    shares.begin("bob", false, CpuSharesTest::refuseToWait);
+    shares.begin("ann", true, CpuSharesTest::refuseToWait);
+    assertThatThrownBy(() -> shares.begin("ann", false, CpuSharesTest::refuseToWait))
         .isInstanceOf(IllegalStateException.class);
   }
 
