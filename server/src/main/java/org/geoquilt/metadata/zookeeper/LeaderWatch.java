@@ -29,6 +29,9 @@ final class LeaderWatch {
    */
   static final int TICKS_TO_EARN_A_DEPARTURE = 400;
 
+  /** A leader that is prompt shows that the servers are not starved, and so earns more. */
+  private static final int CREDIT_OF_A_PROMPT_TICK = 3;
+
   private static final int MOST_CREDIT = 3 * TICKS_TO_EARN_A_DEPARTURE;
 
   private int quietTicks;
@@ -48,7 +51,8 @@ final class LeaderWatch {
 
   /** Counts one tick behind a leader, and returns whether the follower should leave it now. */
   synchronized boolean tick() {
-    credit = Math.min(credit + 1, MOST_CREDIT);
+    boolean isPrompt = debt == 0 && quietTicks == 0;
+    credit = Math.min(credit + (isPrompt ? CREDIT_OF_A_PROMPT_TICK : 1), MOST_CREDIT);
     boolean isLate = ++quietTicks > FREE_TICKS;
     debt = Math.clamp(debt + (isLate ? LATE_TICK : -1), 0, MOST_DEBT);
     if (debt < MOST_DEBT || credit < TICKS_TO_EARN_A_DEPARTURE) {

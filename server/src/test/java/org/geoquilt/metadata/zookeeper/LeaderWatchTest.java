@@ -40,6 +40,11 @@ class LeaderWatchTest {
   }
 
   @Test
+  void testEachOfManySilencesIsLeftIfLeadersArePromptBetweenThem() {
+    assertThat(departures(9_300, 700, 600)).hasSize(60);
+  }
+
+  @Test
   void testLeadersThatAllCrawlAreSeldomLeft() {
     assertThat(departures(100, 900, 610)).hasSize(3 + 30);
   }
