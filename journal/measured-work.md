@@ -62,7 +62,7 @@ Each is one run of 195 s. Every load arrived once, the count of dear pairs staye
 
 The second round came in the last window of each run, so its figures are partly the first's. With either design, the first round left the giver at about 1.6 times the mean, where the model has 1.1 to 1.3. The cause was not sought.
 
-**The real `hot-group`, with 72 workers, has not been run on the final code.** Its only run is the first failure below. Nor has Atlas's mix been run with these moves, on any number of workers.
+The real `hot-group`, with 72 workers, and Atlas's mix [were run later](two-measures.md#on-real-workers).
 
 ## What failed
 

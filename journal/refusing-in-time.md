@@ -29,6 +29,17 @@ The rate of such a cluster swung between 38 and 204 from run to run, so **this s
 
 On so small a map some windows count as wide, and half of all windows read the slow group.
 
+For the rate, one worker with a core to itself held scale 0.0075, and was offered 600 queries a second for 15 s. The three kinds of client ran by turns, three times, at a machine load of 60. The worker was still warming in the first round.
+Ten answers of one more run with the limit were checked, and were right.
+
+| | answers a second | windows' median, s | their p99, s |
+|---|---|---|---|
+| 12 connections, which queue nothing at the gateway | 288, 394, 372 | 7.9, 3.3, 4.4 | unanswered |
+| 400 connections | 313, 366, 464 | 5.4, 3.8, 1.9 | unanswered, unanswered, 3.4 |
+| 400 with `geoquilt.queue_timeout = 1s` | 339, 435, 412 | 0.92, 0.06, 0.02 | 2.3, 0.38, 0.22 |
+
+So the crowd got at least 93% of what twelve connections got in the same round. With the limit, more of the answers are windows. They still miss their 0.1 s, on a worker that is never idle and that reads every window.
+
 ## A backlog made itself dearer
 
 A task that waits 50 ms for another worker asks it for signs of life. A question to an overloaded worker waited behind its whole backlog, since the asker was not behind and so asked for a younger query.

@@ -62,7 +62,26 @@ The workers' logs from 400 machines show 137 takers for four moves of under 1% o
 | A region within the error of measuring could still start a plan. | None moves at under 1.1 times the mean. |
 | A warm-up or a merge worked for 25 ms beside the tasks, and then rested for a fixed time if any task was running. | `BackgroundThrottle` uses every gap between tasks, stops within 4 ms when one comes, and keeps its old share as a minimum. |
 
-These were checked in the model and on a simulated clock, and not on a cluster.
+### On real workers
+
+Fifteen workers held scale 0.003, and were offered 110 queries of Atlas's mix a second for four minutes, beside a thin feed. One group's three shared a core with three busy loops.
+Each build ran once, on a machine with a load of 120. Three answers and all writes of each run were checked. The changes were not timed apart.
+
+| | the first move began; took, s | its takers' warm-ups, s | rows moved in three moves, % | queries a second |
+|---|---|---|---|--:|
+| 15d33b2b | 57; 32 | 12 to 19 | 8, 4, 2 | 81 |
+| 9f3db09d | 56; 30 | 6 to 12 | 10, 7, 6 | 88 |
+
+Both builds caught up with the rate only after 80 s, and neither cleared its backlog. So **relief still takes over a minute.** That group was so slow that its fixed cost for each query was probably the limit, and no move empties a region.
+
+On a quiet machine of 32 cores, b20f1995 ran both checks of a hot group once, and met their rates.
+
+| queries a second | 24 clients | 400 clients | after three minutes |
+|---|--:|--:|--:|
+| `bench/hot-group` | 14.7 | 18.0 | 145.6 |
+| the outage `hot-group`, whose first move came within its baseline | 26.8 | 72.5 | 139.5 |
+
+The four marked tests of placement still fail. No rule here settles them; [they need incomplete groups](measured-work.md#the-marked-tests-of-placement).
 
 **The hot group also sent more messages.** Its tasks delegated 3.5 others for `burned_reserves`, 6 for `reburns` and 8 for `exposed_parcels`, where the usual task delegated 0.1 to 0.2.
 Tunnels, interrupts, its event loop and the host took 25 to 55% of its core, against about 7% elsewhere. Its profile shows giants that are looked up at its borders. Why its rims did not answer is not known.
