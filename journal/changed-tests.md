@@ -601,3 +601,10 @@ The section on two questions of the scaling law is outdated by [scaling-law.md](
 **`ShapeSweepTest` leaves out the functions of rasters**, which are new. `RastersAgainstPostgisTest` compares those, and fails if one of them is in none of its queries. `BackupTest` has one more column, a raster.
 
 **`BackupTest`** relabels a manifest of format 6 as 7, where it relabelled 4 as 6, since [backups now have format 6](backups-by-column.md). It demands the same refusal.
+
+## Lines that are cut a bit away
+
+7c9828d9 left out of `RastersAgainstPostgisTest` each line whose cut by its tile differs from PostGIS's, about 7% of them. **An independent check found that looser than it had to be.** It allowed any difference, in up to half of the lines, so a wrong intersection would have removed its own evidence.
+The reason holds, since overlays promise no last bit. The test now demands that each such cut lies within 10⁻¹¹ of PostGIS's, and that they are under a quarter. Their clips are still not compared.
+
+`NamespaceBackupTest.testFunctionComesBackWithItsCommentAndDefaults` is stricter: it [now drops its functions](bugs/function-comment-stops-a-restore.md) before it restores them.

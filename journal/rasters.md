@@ -76,7 +76,7 @@ These answers differ:
 
 ## What is left
 
-- `AddRasterConstraints` adds nothing. Real checks would copy the table after each load, and need `ST_SameAlignment` and PostGIS's private functions. For that reason a dump of a PostGIS table that has them should not be expected to restore.
+- `AddRasterConstraints` adds nothing, and says so in a warning. Real checks would copy the table after each load, and need `ST_SameAlignment` and PostGIS's private functions. For that reason a dump of a PostGIS table that has them should not be expected to restore.
   Without `raster_columns`, GDAL and QGIS are not expected to find rasters. Neither was tried.
 - A remote probe or a broadcast carries whole tiles. With tiles of 9 MB, computed points took 4.5 s where stored ones took 0.2.
 - The console draws no outlines of tiles.

@@ -84,15 +84,24 @@ class RastersAgainstPostgisTest {
 
   /**
    * A line that leaves a tile ends on a pixel's very edge, so the last bit of that crossing decides
-   * a pixel. Overlays need not agree in it, and where they do not, the line is left out.
+   * a pixel. Overlays need not agree in it, and where they differ by no more, the line is left out.
    */
   private static void dropLinesCutElsewhere() throws SQLException {
     String cuts =
         "SELECT id, ST_Normalize(ST_Intersection(rast::geometry, geom)) FROM pairs WHERE ST_Dimension(geom) = 1";
     List<String> lines = new SqlClient(theirs).run(cuts);
-    List<String> others = new ArrayList<>(lines);
-    others.removeAll(new SqlClient(ours).run(cuts));
-    assertThat(others).hasSizeLessThan(lines.size() / 2);
+    List<String> others = new ArrayList<>(new SqlClient(ours).run(cuts));
+    others.removeAll(lines);
+    assertThat(others).hasSizeLessThan(lines.size() / 4);
+    String isNear =
+        "SELECT ST_HausdorffDistance(cut, '%2$s') < 1e-11 FROM ("
+            + cuts
+            + ") c (id, cut) WHERE id = %1$s";
+    for (String row : others) {
+      assertThat(new SqlClient(theirs).run(isNear.formatted((Object[]) row.split("\\|", -1))))
+          .as(row)
+          .containsExactly("t");
+    }
     String ids = others.stream().map(row -> "," + row.replaceAll("\\|.*", "")).collect(joining());
     for (Connection connection : List.of(theirs, ours)) {
       new SqlClient(connection).run("DELETE FROM pairs WHERE id IN (NULL" + ids + ")");

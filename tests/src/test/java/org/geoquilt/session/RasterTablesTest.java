@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import org.geoquilt.node.TestCluster;
@@ -158,6 +159,15 @@ class RasterTablesTest {
       assertThat(ann.failure("SELECT rid FROM unseen WHERE ST_SRID(rast) > 0")).isEqualTo("42501");
       assertThat(ann.run("SELECT rid FROM unseen"))
           .isEqualTo(ann.run("SELECT generate_series(0, 99)"));
+    }
+  }
+
+  @Test
+  void testConstraintsThatAreNotAddedGiveAWarning() throws SQLException {
+    create("loose");
+    try (Statement call = admin.connection().createStatement()) {
+      call.execute("SELECT AddRasterConstraints('', 'loose', 'rast', TRUE, FALSE)");
+      assertThat((Throwable) call.getWarnings()).hasMessageContaining("added no constraint");
     }
   }
 

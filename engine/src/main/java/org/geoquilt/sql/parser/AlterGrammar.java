@@ -148,8 +148,9 @@ final class AlterGrammar {
   }
 
   /**
-   * A script of raster2pgsql must get past these calls. They add no constraint, and so answer
-   * false. Their names come first: those of one column or of two, each perhaps with a schema.
+   * A script of raster2pgsql must get past these calls. They add no constraint, and so warn and
+   * answer false. Their names come first: those of one column or of two, each perhaps with a
+   * schema.
    */
   private static Statement rasterConstraints(String function, Tokens tokens) {
     List<String> names =
@@ -166,7 +167,11 @@ final class AlterGrammar {
         new TableName(schema, names.get(hasSchema ? 1 : 0)),
         false,
         List.of(editor -> editor.column(names.get(hasSchema ? 2 : 1))),
-        new Statement.Answer(function, "f"));
+        new Statement.Answer(
+            function,
+            "f",
+            function
+                + " added no constraint, so tiles of any system, size and bands can be stored"));
   }
 
   /** QGIS calls it with a FROM clause that has a row if the table exists. */

@@ -287,8 +287,12 @@ public sealed interface Statement {
       Answer answer)
       implements Definition {}
 
-  /** A result of one text value. */
-  record Answer(String heading, String text) {
+  /** A result of one text value. The warning that comes with it may be null. */
+  record Answer(String heading, String text, String warning) {
+    public Answer(String heading, String text) {
+      this(heading, text, null);
+    }
+
     public List<Column> columns() {
       return List.of(new Column(heading, Type.TEXT));
     }

@@ -11,11 +11,13 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.session.dml.DmlStatements;
+import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.session.system.RuleConstants;
@@ -56,9 +58,13 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
     return answer(alter);
   }
 
-  private static StatementResult answer(Statement.AlterTable alter) {
+  private StatementResult answer(Statement.AlterTable alter) {
     if (alter.answer() == null) {
       return new StatementResult.Done(alter.tag());
+    } else if (alter.answer().warning() != null) {
+      names
+          .notices()
+          .accept(new Notice(Notice.Severity.WARNING, SqlState.WARNING, alter.answer().warning()));
     }
     Batch row = new Batch(1, List.of(Vector.of(Type.TEXT, alter.answer().text())));
     return new StatementResult.Rows(
