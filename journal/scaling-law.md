@@ -71,4 +71,5 @@ Giants were named from run 5 on. The machine's load was 50 to 80 in the first fo
 | `random_38` | 2.09 | 2.19 | 1.87 | 1.87 | 1.69 | 1.69 | 3.5 |
 
 **What is left.** A burn in a cluster ties at distance 0 with every burn that it overlaps, so `random_8` needs them all. `random_16` and `random_18` pull small parcels along a scattered worker's border.
-`random_38` shuffles whole reserves where one point of each is wanted. `dbscan` joins on a key that is mostly NULL. `latest_in_each_parcel` sorts and gathers rows that are only counted.
+`random_38` shuffles whole reserves where one point of each is wanted. `dbscan` peaks where its labels are joined back to its rows; the cause was not sought.
+`latest_in_each_parcel` sorted and gathered rows that are only counted. Since `UnneededSorts` it has 0.73 in one run, and its limit is 1.5.

@@ -32,6 +32,8 @@ The 54 answers were equal. The third mend changed the order of tables in 7 of 50
 by the span of the largest burn, so a larger map gains more. CPU was not compared, since the machine's load was 120 to 180 and the compiler was at work. **No run on 96 workers was made after these changes.**
 Two more causes had been [mended just before](scaling-law.md): remote probes returned whole rivers, and every query indexed its rim again.
 
+`variety check` then compared those 32 workers with one worker of release 0.4. All of 600 answers were equal, and all of 400 more after deletes from all four tables and a load of burns.
+
 ## What stands in the way
 
 - **Most of the CPU is the path from points to totals,** which does not grow with the cluster. In the workers' profiles it has 46%, the compilers 14% and the collector 5%. Searches for the nearest have 2.4%, and those by distance 1.8%.
@@ -41,3 +43,5 @@ Two more causes had been [mended just before](scaling-law.md): remote probes ret
 - **A window around a row that is found by its id, and a distance in metres from rivers,** each first ask every group. That costs little CPU, but waits in the longest queue.
 - **A recursive walk** takes 4.7 ms a step on two cores, of which the gateway has 3. A quarter of that is the compiler, a fifth is translating and optimising the step again, and a fifth is its call.
   The case of 4,000 steps needs 2.5 ms, so it needs an operator that keeps its plan and its side between steps.
+  It is no regression: on one fresh worker and two cores it took 24.6 and 26.6 s, where release 0.4 took 25.6 and 36.5.
+- **`dbscan`** now clusters once, without cells, where statistics say that the points fit one node. That should save over half of its CPU by the profile, and was not timed.

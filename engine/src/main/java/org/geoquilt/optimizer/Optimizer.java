@@ -37,6 +37,7 @@ import org.geoquilt.optimizer.rule.SubqueryWindows;
 import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.optimizer.rule.TruthTests;
+import org.geoquilt.optimizer.rule.UnneededSorts;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.scan.LookupPlans;
@@ -66,7 +67,9 @@ public final class Optimizer {
     LocalKeyCounts keyCounts = new LocalKeyCounts(snapshot, uniqueness);
     CardinalityEstimator estimates = new CardinalityEstimator(snapshot);
     Plan outlined = new StoredHulls(estimates).rewrite(logical);
-    Plan simple = NearestJoinPushdown.apply(PredicatePushdown.apply(TruthTests.apply(outlined)));
+    Plan simple =
+        NearestJoinPushdown.apply(
+            PredicatePushdown.apply(TruthTests.apply(UnneededSorts.apply(outlined))));
     Plan pushed =
         new CoordinateWindow(estimates)
             .rewrite(

@@ -319,6 +319,19 @@ class SearchedJoinsTest {
   }
 
   @Test
+  void testRowsThatAreOnlyCountedAreNotSorted() throws SQLException {
+    String latest = " FROM (SELECT DISTINCT ON (kind) id FROM plot ORDER BY kind, id DESC) t";
+    String totals = "SELECT count(*), sum(id)";
+
+    assertThat(planOf(totals + latest)).doesNotContain("Sort by");
+    assertThat(analyst.run(totals + latest))
+        .isEqualTo(analyst.run(totals + " FROM (SELECT max(id) AS id FROM plot GROUP BY kind) t"));
+    assertThat(planOf("SELECT array_agg(id)" + latest)).contains("Sort by");
+    assertThat(analyst.run("SELECT sum(id) FROM (SELECT id FROM plot ORDER BY id DESC OFFSET 1) t"))
+        .isEqualTo(analyst.run("SELECT sum(id) - max(id) FROM plot"));
+  }
+
+  @Test
   void testKeyOfUnknownSelectivityIsNotGivenUpForADerivedBound() throws SQLException {
     String query =
         "SELECT count(*) FROM trip t JOIN trip u ON %s AND ST_Distance(t.a, u.a) * 111 < 5";

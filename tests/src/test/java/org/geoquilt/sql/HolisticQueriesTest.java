@@ -44,6 +44,18 @@ class HolisticQueriesTest {
               "rank() OVER (PARTITION BY k > 6 ORDER BY v) FROM spots",
               "partition by ranges")
           .forEach((query, step) -> assertThat(explained(analyst, query)).contains(step));
+
+      analyst.run(
+          """
+          CREATE TABLE nests AS SELECT i % 20 AS species, ST_Point(i % 97, i % 89) AS g FROM generate_series(1, 4000) i;
+          ANALYZE nests; SET geoquilt.gather_rows = 1000""");
+      String clusters = "ST_ClusterDBSCAN(g, 1, 2) OVER () FROM nests WHERE ";
+      assertThat(explained(analyst, clusters + "species = 3"))
+          .as("where statistics say that the points are few")
+          .doesNotContain("cluster_in_cell");
+      assertThat(explained(analyst, clusters + "species / 20 = 0"))
+          .as("where that is only a guess")
+          .contains("cluster_in_cell");
     }
   }
 

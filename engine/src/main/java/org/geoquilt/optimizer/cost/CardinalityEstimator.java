@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.cost;
 
+import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -51,6 +52,19 @@ public record CardinalityEstimator(Snapshot snapshot) {
     return plan instanceof Scan scan
         ? table(scan).rows()
         : plan.inputs().stream().mapToDouble(this::largestTable).max().orElse(0);
+  }
+
+  /** The same, but a scan's conditions count as far as statistics tell, and nothing is guessed. */
+  public double rowsByStatistics(Plan plan) {
+    return switch (plan) {
+      case Project project -> rowsByStatistics(project.input());
+      case Scan scan -> {
+        Selectivity shares = over(scan);
+        List<Expr> known = scan.filter().conjuncts().stream().filter(shares::isKnown).toList();
+        yield table(scan).rows() * shares.of(Expr.and(known));
+      }
+      default -> largestTable(plan);
+    };
   }
 
   /** Whether the statistics say that a column has more than so many distinct values. */

@@ -78,7 +78,7 @@ record Selectivity(IntFunction<Optional<ValueDistribution>> columns) {
   }
 
   /** Whether it compares columns that have statistics with constants, and has no nested logic. */
-  private boolean isKnown(Expr condition) {
+  boolean isKnown(Expr condition) {
     return condition.conjuncts().stream()
         .allMatch(term -> !isLogic(term) && (range(term).isPresent() || share(term).isPresent()));
   }

@@ -144,9 +144,16 @@ public record HolisticRewrites(
     return window.calls().size() == 1
             && call.function().equals("st_clusterdbscan")
             && isLarge(window.input(), mostValues)
+            && !fitsOneNode(window.input())
             && ColumnFacts.arePoints(window.input(), call.arguments().getFirst(), estimates)
         ? ColumnPruning.apply(PartitionedDbscan.rewrite(window))
         : window;
+  }
+
+  /** Statistics may be out of date, so the table must not be vastly larger either. */
+  private boolean fitsOneNode(Plan input) {
+    return estimates.rowsByStatistics(input) <= mostValues
+        && estimates.largestTable(input) <= NARROWING * mostValues;
   }
 
   private boolean isSelective(Plan input) {
