@@ -295,7 +295,9 @@ public final class RollupReader implements AutoCloseable {
   }
 
   private boolean mayBuild() {
-    return builtRows == 0 || builtRows + builder.get().pairs() < MOST_WORK_A_TASK;
+    // Each value of a kept filter needs builds of its own, so no query should wait long for those.
+    int most = plan.keepsFilter ? CHUNK_ROWS : MOST_WORK_A_TASK;
+    return builtRows == 0 || builtRows + builder.get().pairs() < most;
   }
 
   /** Returns cells that are true of the task's snapshot, or null if the rollup cannot give them. */
