@@ -1,5 +1,8 @@
 package org.geoquilt.node.command;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.storage.buffer.BufferPool;
@@ -68,7 +71,23 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
     } else {
       options.add(startingHeap());
     }
+    if (isAlone && heap.mebibytes() >= LARGE_HEAP && hasHugePagesOnRequest()) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
     return options;
+  }
+
+  /**
+   * Tasks of different kinds take turns, so each finds the processor's page tables cold, and huge
+   * pages save it 6%. Other systems do not know the option. See journal/aged-workers.md.
+   */
+  private static boolean hasHugePagesOnRequest() {
+    try {
+      return Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+          .contains("[madvise]");
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /**
