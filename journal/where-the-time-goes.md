@@ -204,6 +204,14 @@ The two worst bursts came while a host took half of one gateway's cores. That ga
 Only the minute of the destroyed worker came near twice the targets. So a lost mirror is cheap, and **a cold or catching-up one is dear**: it helps late, and costs its mirrors more than its absence did.
 Afterwards, 40 analysts with joins that nobody tuned for got 15.8 queries a second, with a p99 of 13.9 s. A typical wide one cost 3.5 s of CPU, and its last task three times the usual.
 
+## The same faults after the mends
+
+**Questions.** Rollups now follow shapes, a pin takes one round trip, workers make no full collections, a returning worker is spared, and the client fails over.
+
+1. Does Peak hold from its first second after the bulk load, and in later minutes?
+2. What do the same four faults cost now?
+3. How many queries are answered when 600 are offered?
+
 ## What stands in the way
 
 | | the measurement | what to try |
