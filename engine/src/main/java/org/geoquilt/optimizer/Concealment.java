@@ -9,6 +9,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.Geodesy;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.plan.Plan;
@@ -91,10 +92,15 @@ final class Concealment {
         widened(known.shapeKeys()),
         known.giants(),
         known.area(),
-        known.span(),
-        known.bulge(),
+        roundedUp(known.span()),
+        Math.min(roundedUp(known.bulge()), Geodesy.UNBOUNDED),
         Map.copyOf(Maps.transformValues(known.extents(), Concealment::widened)),
         known.widest());
+  }
+
+  /** Windows are widened by these lengths, so a reader can measure them, up to a power of two. */
+  private static double roundedUp(double length) {
+    return length == 0 ? 0 : Math.scalb(1.0, Math.getExponent(length) + 1);
   }
 
   private static Box widened(Box extent) {

@@ -143,7 +143,7 @@ public final class RandomTable {
     return presences.stream().mapToLong(Presence::homeKey);
   }
 
-  Table record() {
+  public Table record() {
     return new Table(id, "t" + id, COLUMNS, records);
   }
 
