@@ -185,6 +185,27 @@ class RimsTest {
     }
   }
 
+  /** So many giants have the rims fold their layers, and hand the join indexes on. */
+  @Test
+  void testAnswersStayRightWhileRimsFold() throws SQLException {
+    for (int round = 0; round < 2; round++) {
+      warmUp();
+      List<Row> giants =
+          random
+              .ints(150, 0, ponds.size())
+              .mapToObj(pond -> new Row(lastId += 40 - lastId % 40, ponds.get(pond).box))
+              .toList();
+      insert("ponds", ponds, giants);
+      int lost = round;
+      analyst.run("DELETE FROM ponds WHERE id % 50 = " + lost);
+      ponds.removeIf(pond -> pond.id % 50 == lost);
+      List<String> expected = expected();
+      for (int asking = 0; asking < 6; asking++) {
+        assertThat(answers(analyst)).as("in round %d", round).isEqualTo(expected);
+      }
+    }
+  }
+
   private void insert(String table, List<Row> model, int count) throws SQLException {
     List<Row> rows = new ArrayList<>();
     while (rows.size() < count) {

@@ -260,7 +260,12 @@ final class TableRim {
         folded.rows().stream()
             .filter(heir -> !before.rows().contains(heir))
             .forEach(heir -> carryIndexes.accept(before.rows(), heir));
-        update(_ -> advanced(folded, newestLog()));
+        // A first base is an old layer as it is, which a change may have replaced meanwhile.
+        update(
+            now ->
+                folded.segments().anyMatch(SegmentFile::isClosed)
+                    ? now
+                    : advanced(folded, newestLog()));
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       LOG.warn("the rim of table {} is given up", storage, e);
