@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -32,12 +31,7 @@ final class NearestHeaps {
   /** The worst of each is at its head. */
   private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
 
-  /** For each full heap, the distance of its worst; NaN for the others, and if that is NULL. */
-  private final double[] farthest;
-
   NearestHeaps(NearestSearch plan, int rows, MemoryReservation memory) {
-    farthest = new double[rows];
-    Arrays.fill(farthest, Double.NaN);
     this.memory = memory;
     count = plan.count();
     order =
@@ -58,19 +52,17 @@ final class NearestHeaps {
         key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values));
   }
 
-  /** Returns the pairs whose distance alone does not keep them out of the heap of their row. */
-  int[] contenders(long[] rows, DoubleVector distances) {
-    return IntStream.range(0, rows.length)
-        .filter(
-            pair ->
-                distances.isNull(pair) || !(distances.values()[pair] > farthest[(int) rows[pair]]))
-        .toArray();
-  }
-
-  /** Offers each pair to the heap of its row. */
+  /** Offers each pair to the heap of its row. Most lose by their distance, and are never boxed. */
   void offer(long[] rows, Batch keys, List<Vector> neighbours) {
+    DoubleVector distances = (DoubleVector) keys.column(0).flat();
     for (int pair = 0; pair < rows.length; pair++) {
       PriorityQueue<Entry> heap = heaps.get((int) rows[pair]);
+      if (heap.size() == count
+          && !distances.isNull(pair)
+          && heap.element().keys[0] instanceof Double farthest
+          && distances.values()[pair] > farthest) {
+        continue;
+      }
       Object[] key = values(keys.columns(), pair);
       if (heap.size() < count || order.compare(new Entry(key, null), heap.element()) < 0) {
         Entry entry = new Entry(key, values(neighbours, pair));
@@ -79,9 +71,6 @@ final class NearestHeaps {
       }
       if (heap.size() > count) {
         account(heap.remove(), -1);
-      }
-      if (count > 0 && heap.size() == count && heap.element().keys[0] instanceof Double distance) {
-        farthest[(int) rows[pair]] = distance;
       }
     }
   }

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
-import org.geoquilt.data.vector.DoubleVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
@@ -56,6 +55,7 @@ final class RadiusSearch {
   private final JoinContext task;
   private final SpatialJoinOperator join;
   private final MemoryReservation memory;
+  private final Projection keys;
   private final Evaluator condition;
   private final Evaluator geometry;
   private final boolean sharesAnswerOfNull;
@@ -73,6 +73,7 @@ final class RadiusSearch {
     this.task = task;
     this.join = join;
     this.memory = memory;
+    keys = new Projection(plan.keys());
     condition = ExpressionCompiler.compile(plan.condition());
   }
 
@@ -186,17 +187,11 @@ final class RadiusSearch {
     return all.margin();
   }
 
-  /** Most pairs lose by their distance, so their other columns are never read. */
-  private void offer(Batch all, NearestHeaps best) {
+  private void offer(Batch pairs, NearestHeaps best) {
     int width = PlanBuilder.width(plan.input());
-    DoubleVector distances = (DoubleVector) order.distance.evaluate(all).flat();
-    int[] near = best.contenders(((LongVector) all.column(width).flat()).values(), distances);
-    Batch pairs = all.take(near);
-    Batch keys =
-        new Batch(near.length, List.of(distances.take(near))).beside(order.tieBreaks.apply(pairs));
     List<Vector> neighbours =
         pairs.columns().subList(width + NearestSearch.ADDED_COLUMNS.size(), pairs.columns().size());
-    best.offer(((LongVector) pairs.column(width).flat()).values(), keys, neighbours);
+    best.offer(((LongVector) pairs.column(width).flat()).values(), keys.apply(pairs), neighbours);
   }
 
   private void compareWithAll(Batch probes, NearestHeaps best) {
