@@ -30,7 +30,7 @@ Views and policies refuse such calls. Storing the rewritten call would keep a de
 | a JTS line with its check bypassed | Not built. Its distances and predicates loop over edges, and would find none |
 | **the point twice, in a sequence that knows it** | Chosen. Writers and counters show one vertex, and geometry sees what PostGIS gives GEOS |
 
-The sweep of all functions was run once with such lines. PostGIS has no distance between such a line and another line, where Geoquilt takes the point's. `ST_Normalize`, `ST_Snap` and clusters keep one vertex for its two, and `ST_LineSubstring` gives a point for its empty line.
+The sweep of all functions was run once with such lines. PostGIS has no distance between such a line and another line, where Geoquilt takes the point's. `ST_Normalize`, `ST_Snap`, `ST_SimplifyPreserveTopology` and clusters keep one vertex for its two, and `ST_LineSubstring` gives a point for its empty line.
 WKB of such a line is accepted, so that dumps load, though PostGIS takes it only as a literal. WKT and GeoJSON of one are refused, so an export in those forms does not load again.
 
 **A unique index on a materialised view** needed only its refusal removed: a refresh appends like any load, and so checks the key.

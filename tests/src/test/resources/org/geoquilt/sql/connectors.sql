@@ -42,6 +42,10 @@ SELECT id FROM maps.fixes, regexp_matches(id::text, '[25]')
   -- (id int4) [2, 5]
 SELECT ST_AsEWKT(ST_Transform(ST_Point(111000, 222000, 3857), s), 4) FROM (VALUES ('OGC:CRS84'), ('urn:ogc:def:crs:EPSG::3395'), ('http://www.opengis.net/def/crs/OGC/1.3/CRS84')) v (s)
   -- (st_asewkt text) [POINT(0.9971 1.9939), POINT(0.9971 1.9939), POINT(111000 220514.4435)]
+SELECT ST_AsText(ST_SnapToGrid(g, 1)) AS a, ST_AsText(ST_RemoveRepeatedPoints(g)) AS b, ST_AsText(ST_RemoveRepeatedPoints(g, 0.1)) AS c FROM (SELECT ST_MakeLine(ARRAY[ST_Point(1.2, 3)])) l (fix), LATERAL (VALUES (fix), (ST_Multi(fix)), (ST_Collect(fix, 'LINESTRING(0 0,5 5)')), (ST_Collect(ST_Multi(fix), 'POINT(2 2)'))) v (g)
+  -- (a text, b text, c text) [GEOMETRYCOLLECTION(POINT(2 2))|GEOMETRYCOLLECTION(POINT(2 2))|GEOMETRYCOLLECTION(POINT(2 2)), LINESTRING EMPTY|LINESTRING EMPTY|LINESTRING EMPTY, MULTILINESTRING EMPTY|MULTILINESTRING EMPTY|MULTILINESTRING EMPTY, MULTILINESTRING((0 0,5 5))|MULTILINESTRING((0 0,5 5))|MULTILINESTRING((0 0,5 5))]
+SELECT ST_AsText(ST_GeometryN(ST_SimplifyPreserveTopology(ST_Collect(ST_MakeLine(ARRAY[ST_Point(1, 9)]), 'LINESTRING(0 0,3 3.1,5 5)'), 1), 2)) AS a
+  -- (a text) [LINESTRING(0 0,5 5)]
 CREATE FUNCTION maps.label(n int, word text DEFAULT 'it''s', day date = '2020-02-01', at timestamptz DEFAULT '2020-01-01 10:00+02', yes bool DEFAULT true, nothing int DEFAULT NULL, far float8 DEFAULT -1e3) RETURNS text RETURN concat_ws('/', n, word, day, extract(epoch FROM at)::int, yes, nothing, far)
   -- changed 0
 CREATE FUNCTION maps.tile(z integer, x integer, y integer, least_id integer DEFAULT 3) RETURNS bytea LANGUAGE sql STABLE AS 'SELECT ST_AsMVT(t) FROM (SELECT maps.label(n => id), ST_AsMVTGeom(ST_Transform(geom, 3857), ST_TileEnvelope(z, x, y)) FROM maps.fixes WHERE id >= least_id ORDER BY id) t'

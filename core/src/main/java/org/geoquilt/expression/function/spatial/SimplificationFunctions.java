@@ -57,7 +57,10 @@ public final class SimplificationFunctions {
         .optional(DOUBLE)
         .returns(
             GEOMETRY,
-            row -> ifThinner(row.shape(0), Thinning.withoutNear(row.shape(0), row.real(1, 0))));
+            row -> {
+              Geometry shape = Thinning.withoutLinesOfOnePoint(row.shape(0));
+              return ifThinner(shape, Thinning.withoutNear(shape, row.real(1, 0)));
+            });
     for (FunctionRegistry.Definition snapping :
         List.of(
             registry.define("st_snaptogrid", GEOMETRY, DOUBLE).optional(DOUBLE),
@@ -98,7 +101,7 @@ public final class SimplificationFunctions {
     for (Object line : LinearComponentExtracter.getLines(shape, true)) {
       paths.add((LineString) line);
     }
-    paths.removeIf(Geometry::isEmpty);
+    paths.removeIf(path -> Geometries.vertexCount(path) < 2);
     Geometry lines = GeometryType.MULTILINESTRING.collect(shape.getFactory(), paths);
     Iterator<Geometry> simplified =
         Geometries.parts(TopologyPreservingSimplifier.simplify(lines, tolerance)).iterator();
@@ -112,7 +115,8 @@ public final class SimplificationFunctions {
     if (lattice.width() == 0 && lattice.height() == 0) {
       return shape;
     }
-    Geometry snapped = Geometries.move(shape, shape.getSRID(), lattice);
+    Geometry snapped =
+        Geometries.move(Thinning.withoutLinesOfOnePoint(shape), shape.getSRID(), lattice);
     Geometry thinned = Thinning.thin(snapped, false, (path, _) -> Thinning.withoutRepeats(path, 1));
     return thinned == null ? ShapeBuilders.emptyLike(shape) : thinned;
   }

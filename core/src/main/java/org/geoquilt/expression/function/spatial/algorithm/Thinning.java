@@ -55,6 +55,23 @@ public final class Thinning {
     return parts.isEmpty() ? null : GeometryType.of(shape).collect(shape.getFactory(), parts);
   }
 
+  /** Returns the same shape if it has no such line, and an empty one if it has nothing else. */
+  public static Geometry withoutLinesOfOnePoint(Geometry shape) {
+    if (Geometries.vertexCount(shape) == shape.getNumPoints()) {
+      return shape;
+    }
+    List<Geometry> parts =
+        shape instanceof LineString
+            ? List.of()
+            : Geometries.parts(shape).stream()
+                .map(Thinning::withoutLinesOfOnePoint)
+                .filter(part -> !part.isEmpty())
+                .toList();
+    return parts.isEmpty()
+        ? ShapeBuilders.emptyLike(shape)
+        : GeometryType.of(shape).collect(shape.getFactory(), parts);
+  }
+
   private static Geometry thinRings(Polygon polygon, boolean keepCollapsed, Rule rule) {
     List<CoordinateSequence> rings = new ArrayList<>();
     for (CoordinateSequence ring : Geometries.rings(polygon)) {
