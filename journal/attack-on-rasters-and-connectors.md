@@ -37,7 +37,7 @@ The first had been reported as mended, with a test that passed before and after.
 | rollups | four joins with 600,000 points, 45 times after each of five changes. They were compared with a computed outline, and three with PostGIS at the end |
 | bad tiles | 500 damaged ones by binary `COPY` were refused with 22023, or stored and then gave answers or clear errors. A tile of 8 MB joined with 545,000 points in four ways |
 | copies | `COPY` as text, CSV and binary; `query` and `load` in three formats; `pg_dump`; after the fix, a chain of three backups into three workers, whole and by snapshot. `--table` worked before it. All had rasters and lines of one point, and the backups and the dump had functions' defaults and comments |
-| hidden tiles | policies, column grants and twelve views: the order of rows, errors of hidden tiles in another system or without a band, extents, sizes, plans and `system.added`. Nothing leaked |
+| hidden tiles | policies, column grants and eleven views: the order of rows, errors of hidden tiles in another system or without a band, extents, sizes, plans and `system.added`. Nothing leaked |
 | named arguments | search paths, prepared statements, bodies, groupings, 13 types of default, rights, and the catalogs under a role |
 | materialised views | duplicates, NULL keys, an index made beside an open refresh and the reverse; 64 refreshes by two clients beside updates, while 698 reads each saw one whole version |
 | `ShapeSweepTest` | It passed, before and after the fix of simplifying |
