@@ -65,7 +65,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
 - A policy in a backup that 0.3 wrote is restored closed beside a later overload. `restore --snapshot` closes all tables if any role, owner or policy has changed since the snapshot.
 - The promise that 58000 names a tile has been narrowed to roles that may see tiles, because the name can tell where hidden rows lie.
-- Four [contradictions between pages](contradictions.md) are open.
 
 ## Slower than release 0.4
 
