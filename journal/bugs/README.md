@@ -643,6 +643,7 @@ JTS rounds crossings, takes NaN for a missing ordinate, and expects valid polygo
 - [giant-geography-whose-parts-overlap](giant-geography-whose-parts-overlap.md)
 - [h3-refuses-small-calls](h3-refuses-small-calls.md)
 - [holes-that-overlap-or-leave-their-shell](holes-that-overlap-or-leave-their-shell.md)
+- [line-of-one-point-replaces-the-next](line-of-one-point-replaces-the-next.md)
 - [long-geography-edges-are-inexact](long-geography-edges-are-inexact.md)
 - [make-valid-wrecks-a-valid-geography](make-valid-wrecks-a-valid-geography.md)
 - [mvt-geometry-differs](mvt-geometry-differs.md)
