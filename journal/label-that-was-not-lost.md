@@ -21,3 +21,7 @@ If it commits just after `system.loads` was read, and is acknowledged before the
 - *A commit without its label.* Each request sets its label on the connection that then writes. An `UPDATE` or `DELETE` binds the label whether or not it finds a row, and again when it restarts after a wait.
 
 **Not proven.** Without the record, nobody can show that this race was the one. The script must join those threads before it finishes; it then judges the same writes by the same rules.
+
+**No replacement in this repository.** One as strict needs the script's open loop, its load balancer, its zones with gateways of their own, and its 39 faults. The harness in `faults` has none of those, so it would be the script written again.
+The promise itself is judged there without the race. `faults/feed` joins its clients before it reads `system.loads`, and `faults/check` judges only what was acknowledged before such a read began.
+The feed now also has the episode `zone_is_paused`, and passed three of them with seed 8105. If `stalls` reports a lost label, give it `--record`, and see whether that write was due after the last read.

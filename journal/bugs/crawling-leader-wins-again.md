@@ -10,4 +10,4 @@ It costs that half second if they need its vote, as when one of three coordinato
 
 The followers could have refused it their votes instead. That was dropped on paper: if they need it after all, both sides must send their votes again, and ZooKeeper does so only when it has heard nothing for a while.
 
-**Test.** `EmbeddedZooKeeperTest.testDeposedLeaderLetsAnotherWin`. RESULTS
+**Test.** `EmbeddedZooKeeperTest.testDeposedLeaderLetsAnotherWin`. It fails without the fix. In four more runs of that fault, the longest wait was 1.7 s; [two others](../stalls-with-cores-of-their-own.md) showed another limit.
