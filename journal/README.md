@@ -9,7 +9,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [one commit](one-commit.md), [a load's round trips](round-trips-of-a-load.md), [faults within two seconds](faults-within-two-seconds.md), [a label that was not lost](label-that-was-not-lost.md).
   [Aged workers](aged-workers.md), [around a task](around-a-task.md), [two measures of a region](two-measures.md), [refusing in time](refusing-in-time.md), [returning mirrors](returning-mirrors.md), [pins in one round trip](pins-in-one-round-trip.md),
   [workers without full collections](workers-without-full-collections.md), [quicker starts](quicker-starts.md), [Peak under faults](peak-under-faults.md), [the scaling law](scaling-law.md), [windows on any table](windows-on-any-table.md).
-- **Checks of those:** [costs by turns](costs-by-turns.md), [the one commit](check-of-the-one-commit.md), [rims and rollups](attack-on-rims-and-rollups.md), [loads and exports](attack-on-loads-and-exports.md).
+- **Checks of those:** [costs by turns](costs-by-turns.md), [the one commit](check-of-the-one-commit.md), [rims and rollups](attack-on-rims-and-rollups.md), [rasters and connectors](attack-on-rasters-and-connectors.md), [stalls](stalls-with-cores-of-their-own.md), [loads and exports](attack-on-loads-and-exports.md).
 - **Rows in and out:** [loads by column](loads-by-column.md), [exports by ranges](exports-by-ranges.md), [ranks in place](ranks-in-place.md), [what is new](what-is-new.md), [chains of backups](chains-of-backups.md),
   [late loads](late-loads.md), [rows that are written twice](written-twice.md), [exports in runs](exports-in-runs.md), [backups by column](backups-by-column.md), [rasters](rasters.md), [connectors](connectors.md).
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),
@@ -41,4 +41,4 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [references to roles](references-to-roles.md), [table locks](table-locks.md), [isolation specs](isolation-specs.md), [what the fixes cost](cost-of-the-fixes.md); the verdicts [before those fixes](verdicts-before-the-fixes.md), [after the first](verdicts-after-the-first-fixes.md), [after the redesigns](verdicts-after-the-redesigns.md), [of every promise](verdicts-of-every-promise.md) and [after the last fixes](verdicts-after-the-last-fixes.md);
   the leads on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md); [contradictions](contradictions.md), [PostgreSQL's suite](regress-before-release-0.4.md), and the [bugs that are open](open-bugs.md).
 - **Past runs:** [release 0.1](benchmarks-of-release-0.1.md), [many machines](scale-of-earlier-releases.md), [hard cases](hard-case-runs.md), [isolation](isolation-runs.md), [outside suites](conformance-runs.md).
-- **Bugs:** [one file for each](bugs), with its cause, its fix and its cost; the [check of the promises](promise-check.md), and [of the one committer](check-of-the-one-committer.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).
+- **Bugs:** an [index by cause](bugs/README.md) of the files that each give one bug, its fix and its cost; the [numbered promises](../faults/PROMISES.md); the [check of the promises](promise-check.md), and [of the one committer](check-of-the-one-committer.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).

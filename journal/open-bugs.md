@@ -56,6 +56,10 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Failures and broken promises**
 
+- On one starved core [a feed still collapses](bugs/starved-committer-is-deposed.md), and its slowest write took 126 s.
+- An upsert can still [deadlock with a key's reinsertion](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md). A commit can end in 53000 beside [a second committer](bugs/slow-commit-loses-to-a-second-committer.md) if one attempt takes over 2 s.
+- After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first. After a cut of 8 s, [one gateway heard no worker](stalls-with-cores-of-their-own.md) for 5 s more.
+- CSV and GeoJSON with a line of one point do not load again. `AddRasterConstraints` adds nothing, with a warning.
 - On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
@@ -69,10 +73,9 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 ## Slower than release 0.4
 
 - `viewport` [costs a worker about a third more](rollups.md).
-- Two joins of `bench/one-worker`, `protected_share` and `weekend_circle`, [take about half as long again](costs-by-turns.md).
-- A nearest search with `OFFSET` beside a selective equality takes [0.7 s in place of 0.2](attack-on-the-searched-joins.md).
+- `protected_share` of `bench/one-worker` [is 7% dearer](aged-workers.md).
+- A nearest search with `OFFSET` beside a selective equality takes [0.22 to 0.30 s in place of 0.10 to 0.20](windows-on-any-table.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
-- On 96 aged workers, joins that nobody tuned for gave [5.7 queries a second](where-the-time-goes.md), where release 0.4 gave 7.9 on fresh ones.
 
 ## Debts
 
