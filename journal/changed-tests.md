@@ -608,3 +608,5 @@ The section on two questions of the scaling law is outdated by [scaling-law.md](
 The reason holds, since overlays promise no last bit. The test now demands that each such cut lies within 10⁻¹¹ of PostGIS's, and that they are under a quarter. Their clips are still not compared.
 
 `NamespaceBackupTest.testFunctionComesBackWithItsCommentAndDefaults` is stricter: it [now drops its functions](bugs/function-comment-stops-a-restore.md) before it restores them.
+
+**`ExportInRunsTest`** demands that a role with a policy gets no runs, where it demanded that it does, since [they counted its hidden rows](bugs/runs-of-an-export-count-hidden-rows.md). It compares the same rows for both roles.

@@ -14,7 +14,7 @@ A sort gives no row before it has all, so an attempt can be given up unseen. `Ro
 `OrderRuns` then counts the ids and starts with 1,024 rows of the first table. It divides by eight after each excess, and otherwise aims at eight times the last run's rows, up to a quarter of the workers' budgets.
 
 Each run is a query of its own, so its files go when it ends. `system.queries` lists them all, and shows an attempt that was given up as cancelled. Once a result has had its turn, no later run is refused for overload.
-The bounds still follow from ids alone, and do not show in the output. So roles with hidden rows now get runs too, though still no shards.
+The bounds still follow from ids alone, and do not show in the output. Roles with hidden rows therefore got runs too at first, but [the number of runs counted those rows](bugs/runs-of-an-export-count-hidden-rows.md).
 
 ## Measured
 
@@ -43,6 +43,6 @@ A client that fetches takes turns with the gateway, so its time is the sum of th
 ## What is left
 
 - A run is computed only after the one before it has been read, so the stream pauses between them.
-- One row of the first table has no budget. Nor has a result with an `ORDER BY`, a grouping, a `RIGHT` or `FULL` join or a volatile function, or a join's inner exchange.
+- One row of the first table has no budget. Nor has a result with an `ORDER BY`, a grouping, a `RIGHT` or `FULL` join or a volatile function, or a join's inner exchange, or a statement that reads a table with hidden rows.
 - Every run reads the other tables again, and repeats their subqueries.
 - An export of the expected size is as fast as it was. Its workers' 10.9 s of CPU for 10.3 million rows are spread thin: 3.3 to join and write the rows twice, 1.4 to sort, 1.5 to print and 2.2 to send.

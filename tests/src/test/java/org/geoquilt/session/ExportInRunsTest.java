@@ -56,14 +56,18 @@ class ExportInRunsTest extends RightsFixture {
         "SELECT id, n FROM spots, generate_series(1, CASE id WHEN 7 THEN 30000 ELSE 3 END) n"
       })
   void testRunsGiveTheRowsOfOneSort(String query) throws Exception {
-    for (SqlClient client : List.of(administrator, ann)) {
-      List<String> whole = copied(client, query, USUAL_ROWS);
-      String mark = UUID.randomUUID().toString();
+    assertThat(statesOfSameRows(administrator, query)).containsExactly("cancelled", "finished");
+    // The runs would tell this role how many rows its policy hides.
+    assertThat(statesOfSameRows(ann, query)).containsExactly("finished");
+  }
 
-      assertThat(copied(client, "/* " + mark + " */" + query, FEW_ROWS)).isEqualTo(whole);
-      assertThat(whole).hasSizeGreaterThan(30_000);
-      assertThat(statesOfQueries(mark)).containsExactly("cancelled", "finished");
-    }
+  private List<String> statesOfSameRows(SqlClient client, String query) throws Exception {
+    List<String> whole = copied(client, query, USUAL_ROWS);
+    String mark = UUID.randomUUID().toString();
+
+    assertThat(copied(client, "/* " + mark + " */" + query, FEW_ROWS)).isEqualTo(whole);
+    assertThat(whole).hasSizeGreaterThan(30_000);
+    return statesOfQueries(mark);
   }
 
   @Test

@@ -314,10 +314,11 @@ public final class StatementQueries {
     return !context.rights().conceals() && repeatable;
   }
 
-  /** The runs of a whole result do not show in it, so concealed rows may come in runs too. */
+  /** The runs follow from the sizes of the tables, so their number would count concealed rows. */
   private Optional<Query> inRuns(QueryRequest request, ResultShard shard, ResultForm form) {
     return context.exportsRows()
-            && (shard.count() == 1 || isDivisible())
+            && !context.rights().conceals()
+            && (shard.count() == 1 || repeatable)
             && Determinism.isRepeatable(request.plan())
         ? OrderRuns.start(services.driver(), request, shard, form, this::watched)
         : Optional.empty();
