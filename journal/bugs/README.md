@@ -380,6 +380,7 @@ Rows are stored by place, so their order tells where they are, and so do extents
 - [partitions-follow-hidden-places](partitions-follow-hidden-places.md)
 - [pruning-told-the-width-of-hidden-shapes](pruning-told-the-width-of-hidden-shapes.md)
 - [rollups-compute-on-hidden-shapes](rollups-compute-on-hidden-shapes.md)
+- [runs-of-an-export-count-hidden-rows](runs-of-an-export-count-hidden-rows.md)
 - [shards-follow-hidden-places](shards-follow-hidden-places.md)
 - [stored-cells-order-groups](stored-cells-order-groups.md)
 
