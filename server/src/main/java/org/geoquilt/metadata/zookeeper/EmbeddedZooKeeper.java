@@ -29,6 +29,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.geoquilt.security.Certificates;
@@ -59,6 +60,22 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
    * others can finish one. It has the longest log, so it would win again even though it crawls.
    */
   private static final Duration ABSTENTION = Duration.ofMillis(500);
+
+  /**
+   * A follower stays away from a term that it has left for this long. It would otherwise be back in
+   * milliseconds, before the other follower has left or the crawling leader has missed them both.
+   */
+  private static final Duration ABSENCE = Duration.ofSeconds(3);
+
+  /** How soon an absent follower looks for another leader again. */
+  private static final Duration ABSENCE_POLL = Duration.ofMillis(100);
+
+  /** A follower's leaving of the term that this vote began, at a time of the monotonic clock. */
+  private record Departure(Vote term, long nanos) {
+    boolean forbids(Vote elected) {
+      return term.equals(elected) && System.nanoTime() - nanos < ABSENCE.toNanos();
+    }
+  }
 
   /** What ZooKeeper only takes from system properties. */
   private static final Map<String, String> PROCESS_SETTINGS =
@@ -91,6 +108,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private volatile FailStopPeer peer;
   private volatile Leadership leadership;
   private volatile Follower following;
+  private volatile Departure departure;
   private volatile boolean closed;
 
   /** Call it before ZooKeeper's classes are first used, since they read these settings once. */
@@ -206,6 +224,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     while (follower.equals(following) && !closed) {
       if (isInQuorum() && leaderWatch.tick()) {
         LOG.warn("this server leaves ZooKeeper's leader, which is silent or keeps stopping");
+        departure = new Departure(peer.getCurrentVote(), System.nanoTime());
         try {
           follower.getSocket().close();
         } catch (IOException e) {
@@ -217,6 +236,18 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       long now = System.nanoTime();
       due = now + Math.max(0, due + LeaderWatch.TICK.toNanos() - now);
       Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(due - now));
+    }
+  }
+
+  /** ZooKeeper takes an exception for a leader that was lost, and holds another election. */
+  private void checkMayFollow(Vote elected) {
+    if (departure != null && departure.forbids(elected)) {
+      Uninterruptibles.sleepUninterruptibly(ABSENCE_POLL);
+      throw new IllegalStateException("this server has just left the elected one");
+    }
+    if (!mayFollow.test((int) elected.getId())) {
+      throw new IllegalStateException(
+          "the elected server is not known to have all that this copy has");
     }
   }
 
@@ -269,12 +300,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
             protected void setFollower(Follower follower) {
               super.setFollower(follower);
               following = follower;
-              if (follower != null && !mayFollow.test((int) getCurrentVote().getId())) {
-                // ZooKeeper takes it for a leader that was lost, and holds another election.
-                throw new IllegalStateException(
-                    "the elected server is not known to have all that this copy has");
-              }
               if (follower != null) {
+                checkMayFollow(getCurrentVote());
                 Thread.ofPlatform().daemon().name("watch the leader").start(() -> watch(follower));
               }
             }
