@@ -127,9 +127,9 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [controller-that-reaches-no-worker-stays](controller-that-reaches-no-worker-stays.md)
 - [coordinator-disk-hangs](coordinator-disk-hangs.md)
 - [crawling-leader-wins-again](crawling-leader-wins-again.md)
-- [followers-rejoin-a-crawling-leader](followers-rejoin-a-crawling-leader.md)
 - [cut-off-gateway-refuses-a-new-user](cut-off-gateway-refuses-a-new-user.md)
 - [dispatch-test-hangs](dispatch-test-hangs.md)
+- [followers-rejoin-a-crawling-leader](followers-rejoin-a-crawling-leader.md)
 - [full-workers-hold-each-other-up](full-workers-hold-each-other-up.md)
 - [gateway-disk-hangs](gateway-disk-hangs.md)
 - [gateway-without-descriptors-gives-other-errors](gateway-without-descriptors-gives-other-errors.md)

@@ -12,4 +12,7 @@ The departures of two followers now only have to fall within 3 s of each other. 
 
 Two other ways were dropped on paper. A plain sleep before the election would delay every change of a frozen leader. More departures would only repeat the same race.
 
-**Test.** The test is unchanged. With the fix, the term ended after 2 to 4 pauses in each of 20 counted runs, where 40 are allowed. `outages/stalls` was not run with it.
+**Test.** The test is unchanged. With the fix it passed 32 runs of 32. A copy that counts the pauses failed 20 of 40 runs without the fix, and with it needed 2 to 4 pauses in each of 20 runs, where 40 are allowed. `outages/stalls` was not run with it.
+
+**Left.** In one of 32 runs of `testDeposedLeaderLetsAnotherWin`, a server won an election with the vote of one that then went after the old leader. It led nobody for the 20 s that a peer has to catch up, while the other two formed a quorum.
+No follower had left by its own watch in that test, so the fix played no part. Such a server could give up as soon as it hears of another leader.
