@@ -1,4 +1,102 @@
-# One worker beside release 0.4, by turns
+# Costs beside release 0.4, by turns
+
+## Commit bc00377b
+
+The question was what the work since f2c7b87c gains on one worker and for exports, and whether the three slower joins are still slower.
+**Atlas's plain mix is 7% slower than release 0.4's, and 1.4 times as fast beside late loads. The variety mix is 2.9 times as fast, against a target of 5.**
+
+Release 0.4 (f2506047) and bc00377b ran by turns, three times each, 0.4 first, on seeds that nobody had used. The virtual machine had 32 cores of an AMD EPYC, and in no run did all its cores together wait a second for the host.
+Only bc00377b had run `./geoquilt prepare`. The three benchmarks ran side by side on cores of their own, so they shared the memory's bandwidth and the disk. The scripts are on the branch `keep/three-timings` (5e1c7c66).
+
+### Atlas's mix and the held-out joins
+
+Each line had `--geoquilt BUILD --seed 63719 --traffic-seed 27457`, and each run began from a copy of its build's one load.
+
+    bench/one-worker start warm check mix held-out --repeats 200
+    bench/one-worker kinds --repeats 600
+    bench/one-worker kinds --only viewport --repeats 6000
+    bench/one-worker late stop
+
+| each run, in order | release 0.4 | bc00377b | gain by medians |
+|---|--:|--:|--:|
+| Atlas's mix, in queries a second | 531, 495, 499 | 464, 492, 450 | **0.93** |
+| with a late load every 2 s | 373, 377, 367 | 542, 489, 522 | 1.40 |
+| the same, as a share of the plain mix | 70%, 76%, 74% | 117%, 99%, 116% | |
+| the held-out joins' geometric mean, in the worker's ms | 4.73, 4.92, 5.23 | 1.94, 1.99, 1.73 | 2.5 |
+
+| the worker's ms for one query | release 0.4 | bc00377b | gain by medians |
+|---|--:|--:|--:|
+| `viewport`, 600 times | 2.30, 2.10, 2.65 | 3.25, 2.85, 3.02 | **0.76** |
+| `viewport`, 6,000 times | 1.85, 1.61, 1.49 | 2.87, 2.60, 2.58 | **0.62** |
+| `burned_reserves` | 0.95, 1.12, 0.98 | 0.98, 0.92, 1.02 | 1.0 |
+| `species_records` | 0.68, 0.60, 0.72 | 0.93, 0.67, 0.78 | 0.9 |
+| `recolonisation` | 3.97, 3.63, 3.87 | 1.30, 1.07, 1.40 | 3.0 |
+| `unprotected` | 4.68, 4.05, 4.42 | 3.43, 3.10, 3.68 | 1.3 |
+| `near_fires` | 2.00, 2.05, 1.98 | 1.63, 1.52, 2.20 | 1.2 |
+| `exposed_parcels` | 2.40, 1.78, 2.18 | 1.17, 1.32, 1.12 | 1.9 |
+| `reburns` | 4.70, 4.63, 4.25 | 0.97, 0.97, 1.17 | 4.8 |
+| `waterside` | 0.92, 0.77, 0.68 | 0.72, 0.73, 0.80 | 1.1 |
+| `land_use` | 0.80, 0.65, 0.57 | 0.58, 0.73, 0.67 | 1.0 |
+| held out: `protected_share` | 17.2, 17.8, 17.5 | 19.2, 19.5, 20.4 | **0.90** |
+| `weekend_circle` | 5.00, 6.35, 6.05 | 8.95, 7.00, 8.65 | **0.70** |
+| `monthly_visits` | 6.65, 7.90, 7.60 | 1.10, 0.90, 0.80 | 8.4 |
+| `busiest_parcels` | 15.6, 16.3, 20.7 | 5.00, 4.50, 4.35 | 3.6 |
+| `before_and_after` | 2.35, 2.30, 3.10 | 0.90, 0.85, 0.80 | 2.8 |
+| `district_totals` | 1.55, 1.15, 1.35 | 0.95, 1.15, 0.75 | 1.4 |
+| `stations_by_use` | 22.0, 22.4, 22.3 | 0.80, 1.15, 1.05 | 21 |
+| `burned_readings` | 1.15, 1.15, 1.40 | 1.30, 1.40, 1.15 | 0.9 |
+| `taxed_sightings` | 9.65, 9.40, 9.40 | 0.90, 1.20, 0.70 | 10 |
+| `reserves_untouched` | 0.70, 0.90, 0.75 | 1.00, 0.95, 0.75 | 0.8 |
+
+**`viewport` is still dearer**, by a third in the short series and by 60% in the long one. It is three queries in ten, and about half of the sum of the kinds by their weights, so it is the first thing to mend.
+`protected_share` takes 1.1 times as long as in release 0.4, and `weekend_circle` 1.4 times; both took 1.6 times at f2c7b87c. For these three, and for the plain mix, the new build's best run is worse than release 0.4's worst. Nothing was profiled here.
+
+**The share beside late loads meets the target of 80%, but it is flattered.** Loads cannot make queries faster. In both builds the mix with loads ran about a minute after the plain mix, and after the kinds, with the same traffic seed.
+The new build may still have been compiling or building derived data in the plain mix: its kinds by their weights come to 1.74 ms, against 2.13 ms in the mix, where release 0.4 has 2.07 and 2.00. That is a guess. A second plain mix, just before the loads, would settle both figures.
+
+In every run, the answers to all 30 queries, and to Atlas's ten after the late loads, equalled those of release 0.4's first run. They were not compared with PostGIS.
+
+### The variety mix
+
+One worker with one thread and a heap of 1.5 GiB held the same data. Each build warmed up on the same 1,200 queries of seed 83143, while its compiler had other cores. Then the worker got one core, and 8 analysts ran `variety mix --seed 83177` for 60 s.
+
+| each run, in order | release 0.4 | bc00377b | gain by medians |
+|---|--:|--:|--:|
+| the warm-up, in seconds | 86.1, 82.5, 84.4 | 40.9, 39.5, 41.9 | 2.1 |
+| queries a second | 21.6, 21.8, 21.7 | 59.7, 66.1, 62.7 | 2.9 |
+| p50, in ms | 40, 37, 36 | 36, 35, 41 | 1.0 |
+| p99, in seconds | 7.4, 9.6, 9.8 | 1.30, 1.23, 1.03 | 7.8 |
+| the longest wait, in seconds | 15.0, 15.0, 16.5 | 14.2, 9.8, 8.5 | 1.5 |
+| waits over 1 s | 64, 72, 73 of about 1,400 | 49, 50, 40 of about 3,800 | |
+| the slowest of the eight longest waits' queries, asked again alone, in seconds | 1.65, 1.83, 2.05 | 1.01, 0.93, 1.06 | |
+
+**Both targets are missed**: five times the throughput, and no query over 1 s. The waits include the time behind seven other analysts, but query 2744, of the family `totals`, takes about a second even alone and at its second asking.
+The gain of 4.2 below came from a warm-up that was too short for release 0.4, which reaches 21.7 queries a second with this one, against 15.2. The new build's rate is about what f2c7b87c had, on other seeds.
+
+Each of the new build's runs had 2,563 or 2,584 answers compared with release 0.4's, floats to one part in a million, and none differed. Its other 2,300 to 2,600 queries were ones that release 0.4 did not reach, and were not checked.
+
+### Exports, backups and a late load
+
+    ROUNDS=1 PASSES=2 SETTLE_SECONDS=5 SEED=39251 bench/exports BUILD    # six workers and the clients on six cores
+
+| seconds | pass | release 0.4 | bc00377b | gain by medians; floor |
+|---|---|--:|--:|--:|
+| `COPY TO` of 10.2 million rows | first | 18.4, 19.4, 18.7 | 8.9, 8.6, 9.2 | 2.1 |
+| | second | 14.3, 14.1, 13.8 | 5.3, 5.1, 5.5 | 2.7; 6 |
+| saving them | first | 12.8, 12.1, 12.4 | 7.4, 6.6, 7.5 | 1.7 |
+| | second | 11.8, 10.1, 15.1 | 5.3, 4.7, 4.8 | 2.5; 4 |
+| `query --files` | first | 11.6, 11.0, 16.8 | 5.1, 4.8, 5.4 | 2.3 |
+| | second | 11.4, 10.7, 9.8 | 5.2, 4.7, 5.1 | 2.1; 7 |
+| backup | first | 7.9, 6.6, 5.7 | 3.4, 3.2, 3.2 | 2.1 |
+| | second | 6.9, 5.2, 8.1 | 2.6, 2.5, 2.7 | 2.7 |
+| restore | first | 16.2, 14.8, 14.9 | 6.7, 6.1, 7.6 | 2.2 |
+| | second | 16.4, 14.0, 14.2 | 6.9, 6.7, 6.8 | 2.1 |
+| a late load of 4 million rows through psql | first | 3.7, 3.7, 3.6 | 3.1, 3.0, 3.0 | 1.2 |
+| | second | 3.9, 3.6, 3.3 | 2.3, 2.7, 3.1 | 1.3 |
+
+**None of the three floors is met.** The backup takes 228 MiB against 290. In all runs, `COPY`'s bytes had the same checksum, and the saved, restored and loaded tables had the same counts and sums. Of the files, only the reported count of rows was compared.
+
+## Commit f2c7b87c
 
 An earlier timing had shown Atlas's mix at 398 to 420 queries a second against release 0.4's 464 to 512, so the question was whether the faster odd joins cost the main job anything.
 
@@ -34,7 +132,7 @@ With late loads, the target of 80% was met in one run of three.
 
 The answers to all 30 queries, and to Atlas's ten after the late loads, equalled those of release 0.4's first run. They were not compared with PostGIS, whose answers are on file for seed 1 only. The variety mix ended without an error, and its answers were not checked.
 
-## Loads and exports
+### Loads and exports
 
 These ran ddc433ae and f2506047 by turns on six workers, three times each, with seed 52817. Only the new build had run `prepare`. The rows' digests were equal; the saved table and the files were compared by their counts and sums.
 
