@@ -60,6 +60,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - An upsert can still [deadlock with a key's reinsertion](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md). A commit can end in 53000 beside [a second committer](bugs/slow-commit-loses-to-a-second-committer.md) if one attempt takes over 2 s.
 - After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first. After a cut of 8 s, [one gateway heard no worker](stalls-with-cores-of-their-own.md) for 5 s more.
 - CSV and GeoJSON with a line of one point do not load again. `AddRasterConstraints` adds nothing, with a warning.
+- In the first 35 s after a bulk load, [queries wait up to 15 s](where-the-time-goes.md#the-same-faults-after-the-mends) (`slow-cold-start`).
 - On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
@@ -72,8 +73,8 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## Slower than release 0.4
 
-- `viewport` [costs a worker about a third more](rollups.md).
-- `protected_share` of `bench/one-worker` [is 7% dearer](aged-workers.md).
+- `viewport` [costs a worker a third to 60% more](rollups.md).
+- One fresh worker answers [7% fewer queries of Atlas's plain mix](costs-by-turns.md). `protected_share` costs 1.1 times as much, and `weekend_circle` 1.4 times.
 - A nearest search with `OFFSET` beside a selective equality takes [0.22 to 0.30 s in place of 0.10 to 0.20](windows-on-any-table.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 

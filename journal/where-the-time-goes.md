@@ -212,12 +212,59 @@ Afterwards, 40 analysts with joins that nobody tuned for got 15.8 queries a seco
 2. What do the same four faults cost now?
 3. How many queries are answered when 600 are offered?
 
+It ran f106e239 on new machines with seed 84631, for 27 minutes and 63 core-hours. The bulk load took 276 s. Peak began 71 s later and ran for five minutes at its full rates, and then for 440 s under the faults.
+No request failed, and none of 162,408 writes was lost, doubled, torn or unseen. Twenty answers were saved; their check had not ended when this was written.
+
+**Minutes three to five met every target, and the first 35 s missed by far.** Five minutes are not the ten that Peak asks for, and these machines may again be among the faster ones.
+
+| p99 at the client, s | target | minute 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| `viewport` | 0.1 | **7.1** | **0.107** | 0.086 | 0.066 | 0.067 |
+| the other queries | 1 | **12.3** | 0.45 | 0.38 | 0.36 | 0.33 |
+| the feed | 0.25 | 0.34 | 0.23 | 0.18 | 0.19 | 0.15 |
+| corrections | 1 | 0.57 | 0.30 | 0.27 | 0.28 | 0.24 |
+| the slowest late load | 3 | 0.8 | 0.7 | 0.8 | 0.8 | 0.9 |
+
+| ms, at one gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, minutes 3 to 5, typical | 10 | 1 | 8 | 9 | 9 | 3, 0, 3, 1 | |
+| the slowest 1% | 30 | 1 | 30 | 73 | 73 | | 15, 18, 5, 34 |
+| wide queries then, typical | 15 | 1 | 17 | 27 | 48 | 3, 2, 4, 2 | 9, 14, 6, 12 |
+| the slowest 1% | 60 | 1 | 75 | 163 | 445 | 4, 18, 13, 17 | 15, 113, 56, 153 |
+| wide queries in the first 35 s, typical | 15 | 682 | 729 | 836 | 1,944 | 5, 24, 5, 8 | 7, 1,105, 8, 120 |
+| the slowest 1% | 60 | 1,571 | 4,492 | 7,375 | 11,128 | 6, 1,787, 44, 1,148 | 17, 3,556, 80, 5,543 |
+
+In minutes three to five, the idlest 90% of the workers spent 38% of their core in Java and 9% in tunnels and other programs, lost 2% to the host, and were idle for 52%. The busiest was idle for 30%, so it worked 1.4 times the mean, where the target is 1.25.
+A typical wide query cost 135 ms of CPU, against 170 in the last run; `reburns` cost 205 against 493. A load took 77 ms, of which 8 were its snapshots (19 before) and 52 its wait for the next epoch.
+
+**Why the last were last.** In the steady minutes no worker was last in over 5% of the queries. The slowest had a task with fifteen times the usual work, or one that queued behind such a task.
+In the first 35 s, the slowest queries' tasks each sent six remote probes, since no rim existed yet, and the compilers took 17% of every core. The backlog then filled all connections, so windows waited at the client.
+
+| longest wait, s | `viewport` | other queries | feed | corrections | that minute's p99, where it is over twice the target |
+|---|--:|--:|--:|--:|---|
+| the committer is cut off for 30 s | 2.0 | 2.5 | 2.2 | 1.7 | the feed 0.72 |
+| a worker is destroyed | 0.3 | 1.1 | 1.0 | 0.6 | the feed 0.71, while the host took 38% of the new committer's cores |
+| it is rebuilt | 0.3 | 1.0 | 0.5 | 0.5 | |
+| a zone is cut off for 40 s | 1.8 | 2.9 | 2.3 | 2.2 | `viewport` 1.02, the feed 1.46 |
+| the cut heals | 0.3 | 1.6 | 0.5 | 0.5 | |
+| a zone loses power | 1.8 | 3.2 | 1.9 | 2.0 | `viewport` 0.98, the feed 1.41 |
+| it starts again | 0.5 | 4.1 | 0.7 | 1.1 | the other queries 2.5 |
+
+**No wait was over 5 s,** where the last run had 16. But five of eight minutes missed twice some target. Three of those lost a gateway, whose clients wait 1.5 s before they leave it; 426 requests were sent again.
+The zone was cut off 95 to 115 s after the rebuilt worker's start, and 70 to 90 s after it in the last run, so part of that gain may be luck.
+The returning zone was given [huge pages](aged-workers.md), which later builds use by default. Its workers had 2.1 GB in such pages where one was looked at, and none ran out of memory. Their gain was not measured.
+
+**With 600 queries offered** for 30 s and a `queue_timeout` of 1 s, it answered 395 a second and refused 47% of the wide ones. No window was refused, and their p99 was 0.25 s. The best rate was not measured, so the 90% cannot be judged.
+
+**Joins that nobody tuned for missed by far,** on a new seed. A run of 45 s with 40 analysts had not ended after 100 s, and the p99 of its 805 queries was 34 s at the gateway.
+One chain of burns near reserves with parcels had taken 614 s of CPU, 48 of them on one worker. Queries of 2 s on their busiest worker waited 40 s beside it.
+
 ## What stands in the way
 
 | | the measurement | what to try |
 |---|---|---|
-| One full group | 2 s queued for the last task, while the median worker is 46% idle | Copies that only serve reads (bbc3d5fd), which add capacity in seconds and spoil nothing. Find first why that group's subjoins miss their rollups |
-| The cost beside writes | 300 ms a query against 188 on 96 workers | One mirror builds rollups and indexes after a merge while the others answer |
-| Small loads at 400 | epochs of 0.15 s, and waits of seconds outside them | Record a load's steps at its own gateway. Do not call workers that an epoch does not touch |
-| Late loads | 5.6 to 7.5 s through one gateway | Spread their parsing and sending |
-| Windows under overload | 17 ms at the gateway, and minutes at the client | Refuse wide queries at the door sooner, so that they do not hold every connection |
+| The first 35 s after a bulk load | waits of up to 15 s, with six remote probes for a task | Copy rims and build rollups' dictionaries before the load is published |
+| A zone's return | a p99 of 2.5 s for over a minute | Compiling takes a third of a returning worker's core; give it real tasks sooner |
+| A lost gateway | 1.5 s of the 1.8 to 2.3 s are the client's patience | A quicker health check; the server's part is under a second |
+| Other joins | 614 s of CPU for one chain, and 40 s for others beside it | Total each side of a chain before they are multiplied, and give joins by distance an index |
+| 400 workers | 122 queries a second, and loads that waited 35 s, before these changes | Run it again, with the steps of writes recorded around a move |
