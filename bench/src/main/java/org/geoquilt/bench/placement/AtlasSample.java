@@ -73,6 +73,7 @@ record AtlasSample(Sample sample, Map<AtlasTable, List<Extent>> shapes) {
   private record Draw(AtlasTable table, long firstId, long ids, long perWorker) {
     Sample weigh(Atlas atlas, int workers, int half, Consumer<Row> drawn) {
       Sampler sampler = new Sampler(workers);
+      sampler.turnTo(table.ordinal());
       long count = Math.min(ids / 2, perWorker * workers);
       for (long first = 0; first < count; first += CHUNK) {
         LongStream draws = LongStream.range(first, Math.min(count, first + CHUNK));

@@ -34,7 +34,7 @@ final class EquitableSplit {
    */
   private record Cut(int[] sorted, int position, int regionsBefore, double ties, double excess) {
     double price(double leastTies) {
-      return ties / leastTies + Math.pow(excess / NOTABLE_EXCESS, 2);
+      return ties / leastTies + Math.pow(excess / Double.parseDouble(System.getProperty("ne","0.06")), 2);
     }
   }
 

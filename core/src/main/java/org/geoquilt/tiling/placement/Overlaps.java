@@ -54,6 +54,7 @@ final class Overlaps {
       centres.insert(new Envelope(x, x, y, y), at);
     }
     double[] pairs = new double[keys.length];
+    java.util.Map<Long, double[]> depths = new java.util.TreeMap<>();
     IntArrayList covered = new IntArrayList();
     double mostCovered = Math.max(FEW_COVERED, MOST_COVERED * keys.length);
     long found = 0;
@@ -66,12 +67,22 @@ final class Overlaps {
             new Envelope(box.minX(), box.maxX(), box.minY(), box.maxY()),
             lower -> covered.add((int) lower));
         found += covered.size();
+        double[] depth = depths.computeIfAbsent(shapes.get(upper).table(), _ -> new double[keys.length]);
         for (int lower : covered.size() <= mostCovered ? covered.toIntArray() : new int[0]) {
-          pairs[lower] +=
-              lower == upper ? 0 : shapes.get(lower).count() * shapes.get(upper).count();
+          depth[lower] += lower == upper ? 0 : shapes.get(upper).count();
         }
       }
     }
-    return Sample.sorting(keys, pairs, List.of()).times((double) PASSES / pass);
+    double[] chains = new double[keys.length];
+    for (double[] depth : depths.values()) for (int at = 0; at < keys.length; at++) {
+      double d = depth[at] * PASSES / pass;
+      chains[at] += pairs[at] * d;
+      pairs[at] += d * shapes.get(at).count();
+    }
+    double c = Double.parseDouble(System.getProperty("ch", "0"));
+    double P = java.util.Arrays.stream(pairs).sum(), C = java.util.Arrays.stream(chains).sum();
+    if (Boolean.getBoolean("say")) System.out.println(P + " " + C);
+    for (int at = 0; at < keys.length; at++) pairs[at] = (1 - c) * pairs[at] + c * chains[at] * P / C;
+    return Sample.sorting(keys, pairs, List.of());
   }
 }

@@ -59,7 +59,7 @@ public final class TileCosts {
 
     Arrays.setAll(work, tile -> tiles.get(tile).rowWeight() * (1 + PAIR_COST * depths[tile]));
     double[] byTile = pairs.weigh(layout.cells());
-    double scale = OF_OVERLAPS * Arrays.stream(work).sum();
+    double scale = Double.parseDouble(System.getProperty("pw","0.2")) * Arrays.stream(work).sum();
     Arrays.setAll(work, tile -> work[tile] + scale * byTile[tile]);
     return forCopying(towards(layout, work));
   }

@@ -21,10 +21,18 @@ import org.geoquilt.geometry.Cell;
 public record Sample(long[] keys, double[] weights, List<Shape> shapes) {
   public static final Sample NONE = new Sample(new long[0], new double[0], List.of());
 
-  /** A shape's box, and the work and the number of all the shapes that it stands for. */
-  public record Shape(Box box, double weight, double count) {
+  /**
+   * A shape's box, and the work and the number of all the shapes that it stands for.
+   *
+   * @param table tells the shapes of different tables apart
+   */
+  public record Shape(Box box, double weight, double count, long table) {
+    public Shape(Box box, double weight, double count) {
+      this(box, weight, count, 0);
+    }
+
     Shape times(double factor) {
-      return new Shape(box, weight * factor, count * factor);
+      return new Shape(box, weight * factor, count * factor, table);
     }
   }
 

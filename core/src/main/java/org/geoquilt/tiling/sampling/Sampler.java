@@ -32,6 +32,8 @@ public final class Sampler {
   private final WeightedReservoir<Long> keys;
   private final WeightedReservoir<Sample.Shape> shapes;
 
+  private long table;
+
   /** A sampler fine enough to divide its rows among this many workers. */
   public Sampler(int workers) {
     int shares = Math.clamp(workers, 1, MOST_WORKERS);
@@ -44,6 +46,11 @@ public final class Sampler {
   /** How many keys are enough to divide rows among this many workers. */
   public static int keysFor(int workers) {
     return Math.clamp(workers, 1, MOST_WORKERS) * KEYS_PER_WORKER;
+  }
+
+  /** Says which table the following rows are of. */
+  public void turnTo(long otherTable) {
+    table = otherTable;
   }
 
   /** One row, whose geometry may be null if it is a point. */
@@ -76,7 +83,7 @@ public final class Sampler {
               row.fragments().stream().mapToDouble(fragment -> add(fragment, count)).sum();
         };
     if (shapeWeight > 0 && shapes.wants(shapeWeight)) {
-      shapes.keep(new Sample.Shape(row.box(), shapeWeight, count), shapeWeight);
+      shapes.keep(new Sample.Shape(row.box(), shapeWeight, count, table), shapeWeight);
     }
   }
 
