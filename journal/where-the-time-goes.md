@@ -213,7 +213,7 @@ Afterwards, 40 analysts with joins that nobody tuned for got 15.8 queries a seco
 3. How many queries are answered when 600 are offered?
 
 It ran f106e239 on new machines with seed 84631, for 27 minutes and 63 core-hours. The bulk load took 276 s. Peak began 71 s later and ran for five minutes at its full rates, and then for 440 s under the faults.
-No request failed, and none of 162,408 writes was lost, doubled, torn or unseen. Twenty answers were saved; their check had not ended when this was written.
+No request failed, and none of 162,408 writes was lost, doubled, torn or unseen. Twenty answers equal the independent reference's.
 
 **Minutes three to five met every target, and the first 35 s missed by far.** Five minutes are not the ten that Peak asks for, and these machines may again be among the faster ones.
 
@@ -258,6 +258,14 @@ The returning zone was given [huge pages](aged-workers.md), which later builds u
 
 **Joins that nobody tuned for missed by far,** on a new seed. A run of 45 s with 40 analysts had not ended after 100 s, and the p99 of its 805 queries was 34 s at the gateway.
 One chain of burns near reserves with parcels had taken 614 s of CPU, 48 of them on one worker. Queries of 2 s on their busiest worker waited 40 s beside it.
+
+## Ten minutes on 96 workers
+
+**Questions.** The last run lasted five minutes, and the first one showed that a cluster ages. One machine holds neither 96 production shares nor their fan-out.
+
+1. Do minutes six to ten meet the targets too, and does any write wait for seconds around a move?
+2. What is the best rate, and how much of it is left with 600 queries offered?
+3. What do 40 analysts get, and how long does it take to save a join?
 
 ## What stands in the way
 
