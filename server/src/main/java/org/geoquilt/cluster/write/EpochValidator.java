@@ -133,7 +133,7 @@ final class EpochValidator {
     History history = historyAt(table);
     return switch (history
         .deletedRows()
-        .since(edit.seenDeletions(), SmallLoad.rowIds(edit.deleted()))) {
+        .since(edit.seenDeletions(), RowSearch.rowIds(edit.deleted()))) {
       case WRITTEN -> Optional.of(CommitVerdict.Refused.of(GroupCommit.rowConflict(table)));
       case UNKNOWN -> Optional.of(new CommitVerdict.Outdated());
       case UNTOUCHED -> edit.keys().flatMap(checked -> checkKeys(edit, checked, table, history));
@@ -174,7 +174,7 @@ final class EpochValidator {
         .ifPresent(label -> claims.add(new ProducerClaim(label.producer())));
     for (SmallLoad.Edit edit : load.edits()) {
       long table = edit.table().id();
-      for (long rowId : SmallLoad.rowIds(edit.deleted())) {
+      for (long rowId : RowSearch.rowIds(edit.deleted())) {
         claims.add(new RowClaim(table, rowId));
       }
       for (long hash : keyHashes(edit, head.table(table).orElseThrow())) {
@@ -222,7 +222,7 @@ final class EpochValidator {
         .deletedRows()
         .add(
             after.deletions(),
-            SmallLoad.rowIds(edits.stream().flatMap(edit -> edit.deleted().stream()).toList()));
+            RowSearch.rowIds(edits.stream().flatMap(edit -> edit.deleted().stream()).toList()));
     history
         .keys()
         .add(

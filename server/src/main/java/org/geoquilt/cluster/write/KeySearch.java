@@ -121,7 +121,7 @@ record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, UniqueKey 
         only(table.withPending(List.of()), new Wanted.All()),
         purpose(),
         ids::add);
-    return SmallLoad.rowIds(ids);
+    return RowSearch.rowIds(ids);
   }
 
   private Optional<Batch> repeatedValues(Wanted wanted, int limit) {

@@ -11,6 +11,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
@@ -32,7 +33,7 @@ final class RowSearch {
 
   /** Each row is given as its id and then, if the table has one, its tiled geometry. */
   static boolean findsAll(Table table, List<Batch> rows, Snapshot snapshot, LoadQueries queries) {
-    long[] ids = SmallLoad.rowIds(rows);
+    long[] ids = rowIds(rows);
     Plan found = matching(idsAround(table, rows), ids);
     Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
     return (Long) queries.firstRows(count, snapshot, purpose(table)).orElseThrow().column(0).get(0)
@@ -46,7 +47,14 @@ final class RowSearch {
       long[] some = Arrays.copyOfRange(ids, from, Math.min(ids.length, from + IDS_PER_QUERY));
       queries.run(matching(allIds(table), some), snapshot, purpose(table), found::add);
     }
-    return SmallLoad.rowIds(found);
+    return rowIds(found);
+  }
+
+  /** Returns the row ids in the first column of these batches, where tombstones have them. */
+  static long[] rowIds(List<Batch> rows) {
+    return rows.stream()
+        .flatMapToLong(batch -> Arrays.stream(((LongVector) batch.column(0).flat()).values()))
+        .toArray();
   }
 
   private static String purpose(Table table) {

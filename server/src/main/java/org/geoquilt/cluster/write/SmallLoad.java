@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Sequence;
@@ -9,7 +8,6 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.CommitFence;
 import org.geoquilt.metadata.LoadRequest;
@@ -104,12 +102,5 @@ record SmallLoad(
   /** Whether a row that it adds or deletes may lie at these keys, whatever ids the rows get. */
   boolean touches(KeyRanges keys) {
     return !keys.isEmpty() && edits.stream().anyMatch(edit -> edit.touches(keys));
-  }
-
-  /** Returns the ids of the rows that these batches of tombstones name. */
-  static long[] rowIds(List<Batch> deleted) {
-    return deleted.stream()
-        .flatMapToLong(batch -> Arrays.stream(((LongVector) batch.column(0).flat()).values()))
-        .toArray();
   }
 }
