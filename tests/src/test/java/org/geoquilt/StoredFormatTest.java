@@ -45,6 +45,12 @@ class StoredFormatTest {
               "org.geoquilt.storage..",
               "org.geoquilt.catalog..",
               "org.geoquilt.metadata",
+              "org.geoquilt.metadata.entry",
+              "org.geoquilt.metadata.member",
+              "org.geoquilt.metadata.lease",
+              "org.geoquilt.metadata.version",
+              "org.geoquilt.metadata.audit",
+              "org.geoquilt.metadata.label",
               "org.geoquilt.client.backup..")
           // Its order is its rank, and is not stored.
           .and(DescribedPredicate.not(belongToAnyOf(Role.class)))

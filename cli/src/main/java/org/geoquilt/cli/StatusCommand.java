@@ -26,7 +26,7 @@ import org.geoquilt.client.TextResults;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.node.NodeStatus;
 import org.geoquilt.tiling.ReplicaSet;
 import picocli.CommandLine.Command;

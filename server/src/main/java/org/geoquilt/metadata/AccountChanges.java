@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.User;
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.catalog.Role;
+import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.Inheritance;
@@ -15,10 +16,10 @@ import org.geoquilt.security.ScramVerifier;
 import org.geoquilt.security.User;
 
 /** Users as the messages of {@code catalog.proto}, and back. */
-final class AccountMessages {
+public final class AccountMessages {
   private AccountMessages() {}
 
-  static CatalogProto.Accounts message(String stamp, Accounts accounts) {
+  public static CatalogProto.Accounts message(String stamp, Accounts accounts) {
     return CatalogProto.Accounts.newBuilder()
         .setStamp(stamp)
         .setSecret(accounts.secret())
@@ -27,7 +28,7 @@ final class AccountMessages {
         .build();
   }
 
-  static Accounts accounts(CatalogProto.Accounts accounts) {
+  public static Accounts accounts(CatalogProto.Accounts accounts) {
     Map<String, Map<String, String>> settings = new HashMap<>();
     for (CatalogProto.Accounts.Setting each : accounts.getSettingsList()) {
       settings

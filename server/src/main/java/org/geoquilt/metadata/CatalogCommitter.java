@@ -15,7 +15,21 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.audit.AuditLog;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRecords;
+import org.geoquilt.metadata.label.LoadRequest;
+import org.geoquilt.metadata.label.RestoreMarkers;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.lease.Leases;
+import org.geoquilt.metadata.member.Members;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.CommitAttempt;
+import org.geoquilt.metadata.version.DefinitionQuota;
+import org.geoquilt.metadata.version.NamespaceUpgrade;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**

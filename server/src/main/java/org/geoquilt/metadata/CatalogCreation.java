@@ -3,7 +3,16 @@ package org.geoquilt.metadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.CatalogMigration;
+import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.NamespaceUpgrade;
+import org.geoquilt.metadata.version.SerialUpgrade;
+import org.geoquilt.metadata.version.UpgradedParts;
+import org.geoquilt.metadata.version.VersionReader;
+import org.geoquilt.metadata.version.VersionWriter;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** Creates an empty catalog if there is none, and migrates one of an earlier release. */

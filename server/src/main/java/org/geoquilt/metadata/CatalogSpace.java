@@ -10,6 +10,9 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.DefinitionQuota;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 

@@ -5,7 +5,13 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.CatalogVersion;
+import org.geoquilt.metadata.version.CommitAttempt;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**

@@ -1,6 +1,7 @@
 package org.geoquilt.metadata;
 
 import java.util.Optional;
+import org.geoquilt.metadata.lease.Lease;
 
 /**
  * The version that some loads have committed as.

@@ -8,7 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.label.LabelLookup;
+import org.geoquilt.metadata.label.LoadRecords;
+import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.metadata.Lineage.Start;
+import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /** The catalog's list of its coordinators' latest {@linkplain Start starts}. */
-final class CoordinatorStarts {
+public final class CoordinatorStarts {
   static final String PATH = CatalogEntries.escapedPath(CatalogEntries.NOTES, "starts");
 
   /** A node that was away for more of them than this has only the version to go by. */
@@ -17,7 +18,7 @@ final class CoordinatorStarts {
 
   private CoordinatorStarts() {}
 
-  static List<Start> read(CatalogEntries entries) {
+  public static List<Start> read(CatalogEntries entries) {
     return listed(entries.value(PATH, CatalogProto.Starts.parser()));
   }
 

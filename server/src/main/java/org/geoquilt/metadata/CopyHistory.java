@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.metadata.Lineage.Start;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.EntryFormat;
+import org.geoquilt.metadata.lease.ForcedRecoveries;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 

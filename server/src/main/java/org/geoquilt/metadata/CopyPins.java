@@ -13,8 +13,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.lease.Leases;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.proto.CatalogProto.CopyVersions.Span;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 

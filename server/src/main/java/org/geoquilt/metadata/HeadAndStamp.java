@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 
 /**

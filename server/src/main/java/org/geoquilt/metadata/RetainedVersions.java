@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionReader;
 
 /**
  * Reads the older versions for a {@link Retention}. Several jobs of the controller ask for nearly

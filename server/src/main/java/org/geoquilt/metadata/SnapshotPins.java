@@ -11,7 +11,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.runtime.Checkpoint;
 
 /**

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 
 /** A write that changes nothing, by which a copy of the catalog shows that it has come so far. */

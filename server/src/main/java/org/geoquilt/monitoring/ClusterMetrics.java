@@ -17,7 +17,7 @@ import org.geoquilt.cluster.controller.ControlClient;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 
 /** The whole cluster's members and tiles. Only the controller reports them, so they count once. */
 public record ClusterMetrics(Catalog catalog, ControlClient control, BooleanSupplier leading) {

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.Lineage;
-import org.geoquilt.metadata.Member;
-import org.geoquilt.metadata.Registration;
+import org.geoquilt.metadata.member.Member;
+import org.geoquilt.metadata.member.Registration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -21,7 +21,7 @@ import org.geoquilt.cluster.controller.Controller;
 import org.geoquilt.cluster.warmup.PracticeConnection;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.MemoryStore;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.ScramVerifier;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.util.Optional;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.rpc.Ports;
 

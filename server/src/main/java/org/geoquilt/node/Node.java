@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.monitoring.Metrics;

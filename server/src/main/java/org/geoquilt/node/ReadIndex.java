@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.Leadership;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcException;

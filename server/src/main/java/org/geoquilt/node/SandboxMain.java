@@ -14,7 +14,7 @@ import org.geoquilt.cluster.health.CachedClusterDirectory;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.rpc.Incarnations;

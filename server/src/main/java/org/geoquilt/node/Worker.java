@@ -22,7 +22,7 @@ import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.expression.Expressions;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.monitoring.Metrics;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.storage.Segment;

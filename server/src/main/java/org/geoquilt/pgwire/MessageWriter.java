@@ -20,7 +20,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;

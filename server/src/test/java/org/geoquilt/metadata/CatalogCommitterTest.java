@@ -2,6 +2,10 @@ package org.geoquilt.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRequest;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

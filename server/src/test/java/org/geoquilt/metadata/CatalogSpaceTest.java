@@ -17,6 +17,11 @@ import org.geoquilt.catalog.statistics.ColumnStatistics;
 import org.geoquilt.catalog.statistics.TableStatistics;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.label.LoadRequest;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
 

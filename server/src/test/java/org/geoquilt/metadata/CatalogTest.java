@@ -21,6 +21,14 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRequest;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.member.Member;
+import org.geoquilt.metadata.member.Registration;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble.Fault;
 import org.geoquilt.storage.PartRef;
@@ -32,13 +40,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CatalogTest {
+public class CatalogTest {
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
   private final MemoryEnsemble.Client connection = ensemble.connect();
   private final Catalog writer = new Catalog(connection);
   private final Catalog other = new Catalog(ensemble.connect());
 
-  static Snapshot withPart(Snapshot base, long id) {
+  public static Snapshot withPart(Snapshot base, long id) {
     Table table = base.table("t").orElse(new Table(0, "t", List.of(), List.of()));
     return base.withTable(
         table.withPending(List.of(new Part(id, false, 1, KeyRanges.ALL, GeometrySummary.NONE))));

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,6 +3,7 @@ package org.geoquilt.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

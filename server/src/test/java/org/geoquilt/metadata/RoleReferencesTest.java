@@ -9,6 +9,8 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.ScramVerifier;

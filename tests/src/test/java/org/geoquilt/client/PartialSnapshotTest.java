@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.HistoryQuota;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.HistoryQuota;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -10,8 +10,8 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.junit.jupiter.api.Test;
 
 /** A text that an earlier release stored, and this one refuses, must stop no backup or restore. */

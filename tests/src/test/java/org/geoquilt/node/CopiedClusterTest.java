@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentProtocol;
 import org.geoquilt.metadata.Lineage;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;

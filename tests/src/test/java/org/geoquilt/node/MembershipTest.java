@@ -3,8 +3,8 @@ package org.geoquilt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
 
-import org.geoquilt.metadata.Member;
-import org.geoquilt.metadata.Members;
+import org.geoquilt.metadata.member.Member;
+import org.geoquilt.metadata.member.Members;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package org.geoquilt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.geoquilt.metadata.Members;
+import org.geoquilt.metadata.member.Members;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 

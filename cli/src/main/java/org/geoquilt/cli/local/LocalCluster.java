@@ -24,7 +24,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.warmup.WorkerWarmUp;
 import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.node.DressRehearsal;
 import org.geoquilt.node.NodeStatus;

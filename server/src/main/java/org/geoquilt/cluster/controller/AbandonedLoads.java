@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LeaseOwner;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.lease.LeaseOwner;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.Ports;
 
 /**

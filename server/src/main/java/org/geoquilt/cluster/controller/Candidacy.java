@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 
 /**
  * Whether a coordinator should be the controller. One that reaches the catalog but not the workers

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.geoquilt.cluster.replication.Replicas.Copy;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.storage.store.Inventory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

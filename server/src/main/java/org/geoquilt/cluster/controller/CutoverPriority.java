@@ -7,9 +7,9 @@ import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.CommitState;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 
 /**
  * Starvation avoidance: keeps a stream of loads from starving a commit that takes longer to decide,

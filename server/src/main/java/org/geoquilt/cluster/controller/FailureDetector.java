@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import org.geoquilt.metadata.Member;
-import org.geoquilt.metadata.Members;
+import org.geoquilt.metadata.member.Member;
+import org.geoquilt.metadata.member.Members;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.UrgentRepair;
 

@@ -10,10 +10,10 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CatalogChange;
 import org.geoquilt.metadata.HistoryNotes;
-import org.geoquilt.metadata.HistoryQuota;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.version.HistoryQuota;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -14,8 +14,8 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.Retention;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 

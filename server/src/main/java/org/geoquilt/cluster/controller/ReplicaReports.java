@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.NamedSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;

@@ -14,9 +14,9 @@ import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.member.Member;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 

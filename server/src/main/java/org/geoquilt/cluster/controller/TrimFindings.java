@@ -3,7 +3,7 @@ package org.geoquilt.cluster.controller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.tiling.Layout;
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.Relay;
 import org.geoquilt.rpc.RpcClient;

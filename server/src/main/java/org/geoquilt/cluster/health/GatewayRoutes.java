@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;

@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LockKeeperTerm;
-import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.member.LockKeeperTerm;
+import org.geoquilt.metadata.member.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -2,7 +2,7 @@ package org.geoquilt.cluster.lock;
 
 import java.util.List;
 import java.util.Map;
-import org.geoquilt.metadata.LockKeeperTerm;
+import org.geoquilt.metadata.member.LockKeeperTerm;
 import org.geoquilt.rpc.RpcMethod;
 
 /** The calls between the gateways and the keeper of locks. Each names the keeper's term. */

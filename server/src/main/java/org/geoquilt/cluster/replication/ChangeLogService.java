@@ -7,7 +7,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;

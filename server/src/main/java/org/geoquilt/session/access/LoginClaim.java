@@ -4,8 +4,8 @@ import java.net.InetAddress;
 import java.time.Duration;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.AuditEvent;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.security.User;
 
 /**

@@ -12,7 +12,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;

@@ -20,7 +20,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Matrices;
 import org.geoquilt.data.type.SessionZone;

@@ -13,7 +13,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
-import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.session.statement.StatementResult;
 import org.geoquilt.session.system.RightsDump;

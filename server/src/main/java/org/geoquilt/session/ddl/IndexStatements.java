@@ -6,7 +6,7 @@ import org.geoquilt.catalog.Index;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;

@@ -16,7 +16,7 @@ import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.statement.StatementContext;
 import org.geoquilt.sql.parser.IndexColumns;

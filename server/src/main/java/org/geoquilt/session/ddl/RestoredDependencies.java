@@ -28,7 +28,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
-import org.geoquilt.cluster.write.DefinitionEdits;
+import org.geoquilt.cluster.write.load.DefinitionEdits;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.SequenceCounters;
 

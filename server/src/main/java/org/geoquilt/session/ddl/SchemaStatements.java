@@ -11,7 +11,7 @@ import org.geoquilt.catalog.ObjectClass;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.session.access.NewObjects;

@@ -9,7 +9,7 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;

@@ -18,7 +18,7 @@ import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Numerics;
 import org.geoquilt.data.type.Type;

@@ -5,7 +5,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.cluster.gateway.QueryDriver;
 import org.geoquilt.cluster.gateway.QueryRequest;
-import org.geoquilt.cluster.write.LoadQueries;
+import org.geoquilt.cluster.write.search.LoadQueries;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.state.Cancellation;

@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.format.copy.CopyReader;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;

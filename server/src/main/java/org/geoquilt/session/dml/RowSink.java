@@ -3,7 +3,7 @@ package org.geoquilt.session.dml;
 import java.util.List;
 import java.util.Optional;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.operator.write.ConstraintChecker;

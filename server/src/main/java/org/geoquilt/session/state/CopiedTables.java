@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 
 /**
  * A read set of whole tables, which keeps a transaction that replaces a table from losing others'

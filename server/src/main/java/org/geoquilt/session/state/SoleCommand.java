@@ -2,10 +2,10 @@ package org.geoquilt.session.state;
 
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.label.LoadRequest;
 import org.geoquilt.sql.statement.Statement;
 
 /** Keeps a command that must be its transaction's only write apart from all other statements. */

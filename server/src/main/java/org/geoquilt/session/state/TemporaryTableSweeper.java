@@ -13,11 +13,11 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
-import org.geoquilt.cluster.write.Load;
 import org.geoquilt.cluster.write.LoadFactory;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.member.Member;
 
 /**
  * Garbage collection of the temporary schemas that their sessions could not drop. A schema names

@@ -10,7 +10,7 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.slf4j.Logger;

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.geoquilt.catalog.Namespace;
-import org.geoquilt.metadata.AuditEvent;
+import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
 

@@ -13,13 +13,13 @@ import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.timing.WriteStep;
-import org.geoquilt.cluster.write.Load;
+import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LabelLookup;
-import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.metadata.LoadRequest;
+import org.geoquilt.metadata.label.LabelLookup;
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRequest;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
 

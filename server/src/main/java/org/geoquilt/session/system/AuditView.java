@@ -15,8 +15,8 @@ import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.metadata.AuditEvent;
-import org.geoquilt.metadata.AuditLog;
+import org.geoquilt.metadata.audit.AuditEvent;
+import org.geoquilt.metadata.audit.AuditLog;
 import org.geoquilt.session.access.AccessControl;
 
 /** The table {@code system.audit}, which only administrators may read. */

@@ -9,7 +9,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.plan.Scan;
 
 /**

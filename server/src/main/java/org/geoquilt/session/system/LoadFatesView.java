@@ -18,10 +18,10 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LoadRecord;
-import org.geoquilt.metadata.LoadRecords;
-import org.geoquilt.metadata.ProducerLabel;
 import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.label.LoadRecord;
+import org.geoquilt.metadata.label.LoadRecords;
+import org.geoquilt.metadata.label.ProducerLabel;
 import org.geoquilt.session.access.AccessControl;
 import org.geoquilt.sql.tree.TableName;
 

@@ -18,7 +18,7 @@ import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.OidNames;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.expression.ir.Expr.Constant;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.lexer.Tokens;

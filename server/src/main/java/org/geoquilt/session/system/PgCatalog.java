@@ -10,7 +10,7 @@ import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.planner.RowIdColumn;
 import org.geoquilt.sql.tree.TableName;

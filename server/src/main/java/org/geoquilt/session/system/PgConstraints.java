@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;

@@ -12,7 +12,7 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.catalog.ViewSource;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.tree.TableName;
 

@@ -19,7 +19,7 @@ import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.FunctionDefinition;

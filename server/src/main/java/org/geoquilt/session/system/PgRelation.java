@@ -16,7 +16,7 @@ import org.geoquilt.catalog.TableRule;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.planner.PortableText;
 import org.geoquilt.sql.tree.TableName;

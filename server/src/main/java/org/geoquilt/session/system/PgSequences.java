@@ -9,8 +9,8 @@ import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequenceOptions;
 import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.data.type.NamedOid;
-import org.geoquilt.metadata.Oids;
 import org.geoquilt.metadata.SequenceCounters;
+import org.geoquilt.metadata.version.Oids;
 
 /** The catalogs that list sequences. */
 record PgSequences(SystemCatalog database, SequenceCounters counters) {

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.planner.ViewText;
 
 /** The catalogs that list views, and their definitions. */

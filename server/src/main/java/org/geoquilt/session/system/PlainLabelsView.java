@@ -1,6 +1,6 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.metadata.LoadRecords;
+import org.geoquilt.metadata.label.LoadRecords;
 
 /**
  * The table {@code system.plain_labels} tells a backup which labels only look like a producer's.

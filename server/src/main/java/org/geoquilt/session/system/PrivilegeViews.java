@@ -25,7 +25,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.format.Quoting;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.planner.PolicyColumns;
 import org.geoquilt.sql.planner.RowSecurity;
 import org.geoquilt.sql.tree.TableName;

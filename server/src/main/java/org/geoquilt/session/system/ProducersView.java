@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.metadata.ProducerRecords;
+import org.geoquilt.metadata.label.ProducerRecords;
 
 /** The table {@code system.producers}: each producer's last number, as of the reader's snapshot. */
 public record ProducersView(ProducerRecords producers, Supplier<Snapshot> snapshot) {

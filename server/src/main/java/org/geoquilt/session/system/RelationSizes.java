@@ -11,7 +11,7 @@ import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 
 /**
  * {@code pg_table_size} and its like. A table's size is that of one copy of its segments, which the

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.UserFunction;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.lexer.Token;
 import org.geoquilt.sql.parser.FunctionDefinition;
 

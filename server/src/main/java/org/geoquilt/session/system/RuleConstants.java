@@ -15,7 +15,7 @@ import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.error.SqlException;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.RegclassLiterals;
 import org.geoquilt.sql.tree.TableName;

@@ -11,7 +11,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.metadata.Oids;
+import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.sql.planner.NameResolver;
 import org.geoquilt.sql.planner.SequenceLiterals;

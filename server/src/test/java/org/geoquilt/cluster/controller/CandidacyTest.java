@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.junit.jupiter.api.Test;
 
 class CandidacyTest {

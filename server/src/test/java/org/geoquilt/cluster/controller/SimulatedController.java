@@ -14,7 +14,7 @@ import org.geoquilt.cluster.simulation.Timeline;
 import org.geoquilt.cluster.simulation.World;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.tiling.sampling.Sample;
 
 /**

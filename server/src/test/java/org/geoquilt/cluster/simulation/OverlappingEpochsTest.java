@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.geoquilt.cluster.write.SimulatedCommitters;
+import org.geoquilt.cluster.write.committer.SimulatedCommitters;
 import org.junit.jupiter.api.Test;
 
 class OverlappingEpochsTest {

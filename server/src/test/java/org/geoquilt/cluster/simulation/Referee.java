@@ -19,7 +19,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LoadRecord;
+import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.LayerMap;

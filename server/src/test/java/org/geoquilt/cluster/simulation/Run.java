@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.geoquilt.cluster.controller.SimulatedController;
-import org.geoquilt.cluster.write.SimulatedCommitters;
+import org.geoquilt.cluster.write.committer.SimulatedCommitters;
 
 /**
  * One seed. Two clients write and one queries, while two controllers compete to move tiles and the

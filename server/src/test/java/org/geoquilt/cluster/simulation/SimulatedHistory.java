@@ -13,8 +13,8 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.CatalogChange;
-import org.geoquilt.metadata.Lease;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 
 /**
  * Keeps history while the faults last, and names, releases and expires versions at random. Then it

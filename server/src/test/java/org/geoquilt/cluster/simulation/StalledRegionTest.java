@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import org.geoquilt.cluster.write.SimulatedCommitters;
+import org.geoquilt.cluster.write.committer.SimulatedCommitters;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import org.geoquilt.cluster.write.SimulatedCommitters;
+import org.geoquilt.cluster.write.committer.SimulatedCommitters;
 import org.junit.jupiter.api.Test;
 
 /**

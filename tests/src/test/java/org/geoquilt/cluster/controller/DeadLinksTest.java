@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.Member;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.session.SqlClient;

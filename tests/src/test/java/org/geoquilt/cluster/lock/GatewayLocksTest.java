@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.geoquilt.metadata.Catalog;
-import org.geoquilt.metadata.LockKeeperTerm;
+import org.geoquilt.metadata.member.LockKeeperTerm;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

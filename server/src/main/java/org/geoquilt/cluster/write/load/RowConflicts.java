@@ -1,0 +1,94 @@
+package org.geoquilt.cluster.write.load;
+
+import java.util.List;
+import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.write.search.LoadQueries;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.plan.Aggregate;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+
+/**
+ * First committer wins, row by row: a load may commit only if every row that its tombstones name is
+ * still there. An UPDATE deletes the old row, so this covers updates too.
+ *
+ * <p>The other load's tombstones cannot always be compared, since a merge may have applied them.
+ * But the catalog counts a table's rows as those that were added less its tombstones. If each of
+ * this load's tombstones names a live row, a scan finds exactly that many. If one names a row that
+ * is gone, however it went, the scan finds more.
+ */
+final class RowConflicts {
+  private RowConflicts() {}
+
+  /**
+   * Whether others may have deleted a row that the edit deletes, as far as the catalog tells. Two
+   * tombstones of one row lie at the same keys, so disjoint footprints rule that out, unless the
+   * log has been trimmed or truncated.
+   */
+  static boolean arePossible(TableEdit edit, Table current) {
+    if (edit.kind() != TableEdit.Kind.KEEP
+        || current.deletions() <= edit.table().deletions()
+        || edit.added().stream().noneMatch(Part::tombstones)) {
+      return false;
+    }
+    return current.log().deletedSince(edit.table().log()).intersects(deletedAt(edit.added()));
+  }
+
+  /** The same for any table of a write set. */
+  static boolean arePossible(WriteSet writes, Snapshot head) {
+    return writes.edits().stream().anyMatch(edit -> needsCount(edit, head));
+  }
+
+  private static boolean needsCount(TableEdit edit, Snapshot head) {
+    return head.table(edit.table().id()).filter(now -> arePossible(edit, now)).isPresent();
+  }
+
+  private static KeyRanges deletedAt(List<Part> parts) {
+    return parts.stream()
+        .filter(Part::tombstones)
+        .map(Part::footprint)
+        .reduce(KeyRanges.NONE, KeyRanges::union);
+  }
+
+  /**
+   * Fails with 40001 if others have deleted one of the write set's rows by this snapshot. Otherwise
+   * the edits have seen it, and only later deletions can conflict with them.
+   *
+   * @param head pinned, with a layout by which the write set's parts can be read
+   */
+  static void requireNone(WriteSet writes, Snapshot head, LoadQueries queries) {
+    for (TableEdit edit : List.copyOf(writes.edits())) {
+      if (needsCount(edit, head)) {
+        TableEdit advanced = edit.havingSeen(head.table(edit.table().id()).orElseThrow());
+        Table table = advanced.applyTo(head).orElseThrow();
+        // Its new name may be that of a table which this load drops.
+        Snapshot next =
+            head.withTable(head.table(table.id()).orElseThrow().withPending(table.pending()));
+        if (table.rows() < 0 || count(table, next, queries) != table.rows()) {
+          throw TableEdit.conflict("updated or deleted the same row of", edit.table());
+        }
+        writes.put(advanced);
+      }
+    }
+  }
+
+  /** Whether the pending tombstones of a table in this snapshot name only its pending rows. */
+  static boolean deletesOnlyOwnRows(Table table, Snapshot own, LoadQueries queries) {
+    Table pending = table.only(table.pending());
+    return table.pending().stream().noneMatch(Part::tombstones)
+        || (pending.rows() >= 0
+            && count(pending, own.withTable(pending), queries) == pending.rows());
+  }
+
+  private static long count(Table table, Snapshot snapshot, LoadQueries queries) {
+    Plan rows = new Scan(table.id(), table.name(), List.of(), List.of(), Expr.TRUE);
+    Plan count = new Aggregate(rows, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+    String purpose = "search for conflicts in " + table.name();
+    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0);
+  }
+}
