@@ -15,8 +15,8 @@ A gateway can route around one slow mirror, but not around three.
 A worker marks itself as merging, and then asks its mirrors. If one merges, it drops the mark. So two that ask together may both stand back for a second, but cannot both begin.
 A turn includes building the merged segment's join indexes. Meanwhile the others make any merge of under a quarter of the size, so a feed's layers do not pile up.
 
-Nothing waits for a turn if it is under 16 MiB, if the worker has had no query for 10 s, if its disk is short of space, or if a load or a move awaits it. A mirror that is silent for a second counts as idle,
-and after ten minutes a worker merges anyway.
+Nothing waits for a turn if it is under 16 MiB, if the worker has had [no query in the last second](bugs/idle-mirrors-take-turns.md), if its disk is short of space, or if a load or a move awaits it. A mirror that is silent for a second counts as idle,
+and a worker merges anyway after ten minutes, or after 10 s without a query.
 
 **Cost.** A large merge costs one call to each mirror, and one more for each second that it waits. The last mirror keeps its unmerged layers for up to three times as long.
 

@@ -134,6 +134,7 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [gateway-disk-hangs](gateway-disk-hangs.md)
 - [gateway-without-descriptors-gives-other-errors](gateway-without-descriptors-gives-other-errors.md)
 - [gateways-in-turn-lose-locks](gateways-in-turn-lose-locks.md)
+- [idle-mirrors-take-turns](idle-mirrors-take-turns.md)
 - [last-replica-is-not-asked](last-replica-is-not-asked.md)
 - [loads-while-a-second-worker-joins](loads-while-a-second-worker-joins.md)
 - [lost-zone-is-not-rebuilt](lost-zone-is-not-rebuilt.md)

@@ -14,7 +14,6 @@ import java.util.function.BooleanSupplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcServer;
-import org.geoquilt.storage.layer.MergeTurns;
 import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -35,7 +34,7 @@ public final class LayerService implements AutoCloseable {
 
   private final SegmentStore store;
   private final WarmUpListener warmUp;
-  private final MergeTurns turns;
+  private final StaggeredMerges turns;
   private final BooleanSupplier coresAreBusy;
   private final ExecutorService checkpointers =
       SegmentService.threads("checkpoint-", CHECKPOINT_THREADS);
@@ -51,7 +50,7 @@ public final class LayerService implements AutoCloseable {
       SegmentStore store,
       RpcServer server,
       BooleanSupplier coresAreBusy,
-      MergeTurns turns,
+      StaggeredMerges turns,
       WarmUpListener warmUp) {
     this.turns = turns;
     this.warmUp = warmUp;
@@ -103,6 +102,7 @@ public final class LayerService implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(MERGE_PAUSE);
+        turns.noteQueries();
         if (mergers.getQueue().isEmpty() && !store.compactor().isSettled()) {
           mergers.execute(() -> attempt(() -> store.compactor().mergeSynced(turns, pause())));
         }

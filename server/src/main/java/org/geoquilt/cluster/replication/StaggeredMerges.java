@@ -28,7 +28,13 @@ public final class StaggeredMerges implements MergeTurns {
 
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
-  /** A worker that has had no query for this long spares nobody by waiting. */
+  /**
+   * A wait begins only if a query has run within this time. An earlier one may be the very DELETE
+   * that has made the merge due.
+   */
+  static final Duration QUERIED = Duration.ofSeconds(1);
+
+  /** A wait ends when the worker has had no query for this long. */
   static final Duration UNQUERIED = Duration.ofSeconds(10);
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(1);
@@ -101,13 +107,20 @@ public final class StaggeredMerges implements MergeTurns {
     }
   }
 
-  private synchronized boolean isQueried() {
+  /** A query counts as having run at the next call of this, so call it every second. */
+  synchronized void noteQueries() {
     Duration work = queryWork.get();
     if (!work.equals(seenWork)) {
       seenWork = work;
       queriedAt = clock.getAsLong();
     }
-    return clock.getAsLong() - queriedAt < UNQUERIED.toNanos();
+  }
+
+  private synchronized boolean isQueried() {
+    noteQueries();
+    long now = clock.getAsLong();
+    boolean waits = now - refusedAt < UNQUERIED.toNanos();
+    return now - queriedAt < (waits ? UNQUERIED : QUERIED).toNanos();
   }
 
   /** A wait whose merge has not been proposed for as long as the limit is forgotten. */

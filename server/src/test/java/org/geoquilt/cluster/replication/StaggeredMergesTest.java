@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.geoquilt.cluster.replication.StaggeredMerges.LARGE_BYTES;
 import static org.geoquilt.cluster.replication.StaggeredMerges.LONGEST_WAIT;
+import static org.geoquilt.cluster.replication.StaggeredMerges.QUERIED;
 import static org.geoquilt.cluster.replication.StaggeredMerges.UNQUERIED;
 
 import java.net.InetAddress;
@@ -51,6 +52,20 @@ class StaggeredMergesTest {
     assertThat(besideBusyMirror.tryRun(LARGE_BYTES, () -> {})).isFalse();
     now += UNQUERIED.toNanos();
     assertThat(besideBusyMirror.tryRun(LARGE_BYTES, () -> {})).isTrue();
+  }
+
+  @Test
+  void testQueryThatEndedBeforeTheMergeFellDueBeginsNoWait() {
+    besideBusyMirror.noteQueries();
+    now += QUERIED.toNanos();
+    assertThat(besideBusyMirror.tryRun(LARGE_BYTES, () -> {})).isTrue();
+  }
+
+  @Test
+  void testWaitOutlastsAShortGapBetweenQueries() {
+    assertThat(besideBusyMirror.tryRun(LARGE_BYTES, () -> {})).isFalse();
+    now += UNQUERIED.toNanos() - 1;
+    assertThat(besideBusyMirror.tryRun(LARGE_BYTES, () -> {})).isFalse();
   }
 
   @Test
