@@ -610,3 +610,6 @@ The reason holds, since overlays promise no last bit. The test now demands that 
 `NamespaceBackupTest.testFunctionComesBackWithItsCommentAndDefaults` is stricter: it [now drops its functions](bugs/function-comment-stops-a-restore.md) before it restores them.
 
 **`ExportInRunsTest`** demands that a role with a policy gets no runs, where it demanded that it does, since [they counted its hidden rows](bugs/runs-of-an-export-count-hidden-rows.md). It compares the same rows for both roles.
+
+**`CopyPinsTest`** no longer expects the part of a load that a forced recovery aborted to be freed by itself. That marked test could pass only by [risking acknowledged rows](bugs/forced-recovery-keeps-space.md), which its neighbour forbids.
+Its successor demands that the part stays, that it is freed after `system.forget_lost_commits()`, and that a later recovery's part stays again.

@@ -96,6 +96,10 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         transaction.soleCommand().requireAlone("system.forget_producer", inBlock);
         services.catalog().loadRecords().producers().forget(arguments.getFirst());
       }
+      case "system.forget_lost_commits/0" -> {
+        transaction.soleCommand().requireAlone("system.forget_lost_commits", inBlock);
+        services.catalog().partsInDoubt().forget();
+      }
       case "system.free_labels/list", "system.free_producers/list" -> {
         Load load = transaction.load("CALL");
         load.noteRestore();
@@ -162,7 +166,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
                   + " follow_work('on' or 'off'), throttle(mebibytes_per_second),"
                   + " expect(factor), reserve(), append(source, target, ...),"
                   + " create_snapshot(name [, as_of]), release_snapshot(name), forget_history(),"
-                  + " restore_table(table, as_of [, new_name]),"
+                  + " restore_table(table, as_of [, new_name]), forget_lost_commits(),"
                   + " advance(table, serial), forget_labels(version) and forget_producer(name).",
               null);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
-import org.geoquilt.KnownBug;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.metadata.entry.CatalogEntries;
@@ -199,16 +198,28 @@ class CopyPinsTest {
   }
 
   @Test
-  @KnownBug(name = "forced-recovery-keeps-space", failsWith = "is kept for good")
-  void testPartOfALoadThatAForcedRecoveryAbortedCanBeCollected() {
+  void testPartOfAnAbortedLoadStaysUntilTheLostCommitsOfItsRecoveryAreForgotten() {
+    long first = partOfALoadThatARecoveryEnds();
+    assertThat(catalog.retention().skippedIds().contains(first)).isTrue();
+
+    catalog.partsInDoubt().forget();
+    assertThat(catalog.retention().skippedIds().isEmpty()).isTrue();
+    assertThat(catalog.retention().firstOpenId()).isGreaterThan(first);
+
+    long second = partOfALoadThatARecoveryEnds();
+    assertThat(List.of(first, second))
+        .filteredOn(catalog.retention().skippedIds()::contains)
+        .containsExactly(second);
+  }
+
+  private long partOfALoadThatARecoveryEnds() {
     long part;
     try (Lease _ = catalog.openLoad(null)) {
       part = catalog.newId();
       catalog.acceptLoss();
     }
     commit(100);
-
-    assertThat(catalog.retention().skippedIds().contains(part)).as("is kept for good").isFalse();
+    return part;
   }
 
   /** A leader that is cut off logs commits that the others never hear of. */

@@ -75,14 +75,24 @@ class ForcedRecoveryTest {
       copies.force(1, 2);
       cluster.start("worker-1");
 
-      try (Connection connection = cluster.connect(2);
-          Statement statement = connection.createStatement();
-          ResultSet rows = statement.executeQuery("SELECT sum(n) FROM early")) {
-        assertThat(rows.next()).isTrue();
-        assertThat(rows.getLong(1)).isEqualTo(5050);
-      }
+      assertEarlyRowsAreWhole(cluster);
       awaitGarbageCollection(cluster);
       assertThat(lost).isNotEmpty().allMatch(Files::exists);
+
+      copies.wipe(3);
+      copies.start(3);
+      run(cluster, "CALL system.forget_lost_commits()");
+      await(() -> lost.stream().noneMatch(Files::exists));
+      assertEarlyRowsAreWhole(cluster);
+    }
+  }
+
+  private static void assertEarlyRowsAreWhole(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.connect(2);
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT sum(n) FROM early")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getLong(1)).isEqualTo(5050);
     }
   }
 

@@ -94,8 +94,15 @@ public final class ForcedRecoveries {
    * of the writes that were open when the two parted.
    */
   static RangeSet<Long> skippedIds(CatalogProto.Identity identity) {
+    return skippedIds(identity, 0);
+  }
+
+  /** Returns the same for the recoveries after the first {@code passedOver}. */
+  static RangeSet<Long> skippedIds(CatalogProto.Identity identity, long passedOver) {
+    int counted = identity.getRecoveries() - identity.getLatestRecoveriesCount();
     return ImmutableRangeSet.unionOf(
         identity.getLatestRecoveriesList().stream()
+            .skip(Math.max(0, passedOver - counted))
             .map(CatalogProto.Identity.Recovery::getFirstSkippedId)
             .map(first -> Range.closedOpen(first, first + IDS_SKIPPED))
             .toList());

@@ -10,12 +10,16 @@ import org.geoquilt.metadata.proto.CatalogProto;
 
 /**
  * The parts that only a history which a forced recovery gave up may have committed. They may hold
- * the last copy of its rows, so they are never collected. A part leaves their number once this
- * history is known to have committed it.
+ * the last copy of its rows, so they are not collected. A part leaves their number once this
+ * history is known to have committed it, or an administrator has given up the lost commits.
  */
 public final class PartsInDoubt {
   private static final String PATH =
       CatalogEntries.escapedPath(CatalogEntries.NOTES, "surviving-parts");
+
+  /** This entry counts the forced recoveries whose lost commits nobody wants back. */
+  private static final String FORGOTTEN =
+      CatalogEntries.escapedPath(CatalogEntries.NOTES, "forgotten-recoveries");
 
   private final CatalogEntries entries;
 
@@ -24,9 +28,9 @@ public final class PartsInDoubt {
   }
 
   public RangeSet<Long> ids() {
-    CatalogProto.Identity identity =
-        entries.value(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
-    RangeSet<Long> ids = TreeRangeSet.create(ForcedRecoveries.skippedIds(identity));
+    CatalogProto.Identity identity = identity();
+    long forgotten = identity.getRecoveries() == 0 ? 0 : entries.number(FORGOTTEN).orElse(0L);
+    RangeSet<Long> ids = TreeRangeSet.create(ForcedRecoveries.skippedIds(identity, forgotten));
     if (!ids.isEmpty()) {
       survivors().getIdsList().forEach(id -> ids.remove(Range.closedOpen(id, id + 1)));
     }
@@ -43,6 +47,15 @@ public final class PartsInDoubt {
     if (!resolved.isEmpty()) {
       entries.put(PATH, survivors().toBuilder().addAllIds(resolved).build());
     }
+  }
+
+  /** Gives up the parts of all forced recoveries so far. A later one keeps its own again. */
+  public void forget() {
+    entries.put(FORGOTTEN, CatalogEntries.scalar(identity().getRecoveries()));
+  }
+
+  private CatalogProto.Identity identity() {
+    return entries.value(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
   }
 
   private CatalogProto.PartIds survivors() {
