@@ -20,7 +20,7 @@ Four drawn queries had a subquery in the `ON` of a right join, and got 0A000.
 
 ## Admission
 
-Without `statement_timeout` and `geoquilt.queue_timeout`, the rule of refusal is that of release 0.4. With either, two cases go wrong. Both were shown with the stopped clock of `AdmissionTest`, and not on a cluster.
+Without `statement_timeout` and `geoquilt.queue_timeout`, the rule of refusal is that of release 0.4. With either, two cases go wrong. Both were shown with the stopped clock of `AdmissionTest`, and not on a cluster. They are [mended](bugs/admission-refuses-needlessly.md).
 
 - **The forecast ignores that queries run side by side.** A user has 128 long reports running, and four more have waited 7.6 s. With a timeout of 15 s the next is refused at once, though the whole queue starts when five of the 128 end. Release 0.4 made no forecast before 10 s, and compared it with 80 s. A pace could be believed only once it rests on some turns.
 - **One user can close the places of all.** A cancelled task that has not reported counts as queued for all of its time. So 56 queries that meet their own timeout of 400 ms close the wide places from 64 to 8. Another user's ninth query, with a `queue_timeout` of 1 s, is then refused. Each query that is served well opens one place again.

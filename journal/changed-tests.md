@@ -573,6 +573,10 @@ That compares one run of ea273109 with seven later ones, from adb9e261 on. Nobod
 
 `ReleaseNoticesTest` went with the resending that it tested. `OrphanedShufflesTest` asks the same of the rule that replaces it: a worker that was cut off for three calls drops the files of both ended queries.
 **`SpareCoresTest` became `BacklogTest`.** It tested `SpareCores.both`, which `Backlog` has replaced. The new test also demands that each step runs once, and that a failure reaches the owner after the other steps have run.
+Its failing step ran only on the owner's thread. A third test now lets a step fail on a spare core twenty times, in each of four positions. It fails if that thread drops the failure.
+
+**`AdmissionTest`** changed in four tests, when [two needless refusals were mended](bugs/admission-refuses-needlessly.md). Three keep some of the user's queries running, since an idle user's places and usual time are now forgotten; they demand the same.
+`testQueryThatWouldTimeOutInTheQueueIsRefusedAtTheDoor` demanded a refusal before any query had got a turn, which was the bug. It demands the same error after one turn of a user who may run one query.
 
 ## Connectors
 

@@ -501,6 +501,7 @@ Old files name no cluster, old labels no user, and old definitions break newer r
 
 Memory was counted by rows or messages and not by bytes, a library's loop could not be stopped, or one user could use up a quota of the whole cluster. Now each size has a [stated limit and error](../../docs/security.md#limits), shared room is divided among users, and [checkpoints](../checkpoints.md) make long computations stoppable.
 
+- [admission-refuses-needlessly](admission-refuses-needlessly.md)
 - [audit-can-be-flushed](audit-can-be-flushed.md)
 - [chained-expressions-overflow-a-worker](chained-expressions-overflow-a-worker.md)
 - [console-keeps-every-warning](console-keeps-every-warning.md)

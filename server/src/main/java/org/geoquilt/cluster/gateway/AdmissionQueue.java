@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.gateway;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +18,8 @@ import org.geoquilt.error.SqlState;
 /**
  * An adaptive concurrency limit with fair queueing and load shedding, for one kind of query. A free
  * place goes to the user who has the fewest queries running, and a user's own queries go in order
- * of arrival. {@link Admission} guards it, and gives it the time in nanoseconds.
+ * of arrival. All that it learns is of one user, so nobody is held back or refused for the waits or
+ * the time limits of another. {@link Admission} guards it, and gives it the time in nanoseconds.
  */
 final class AdmissionQueue {
 
@@ -68,6 +70,11 @@ final class AdmissionQueue {
     final SequencedMap<GatewayScope, Waiter> queued = new LinkedHashMap<>();
     long admitted;
     long lastTurn;
+
+    /** The user may hold so many of the places. */
+    int openPlaces = PLACES;
+
+    long meanRunNanos;
   }
 
   private static final Comparator<UserQueue> NEEDIEST_FIRST =
@@ -81,12 +88,10 @@ final class AdmissionQueue {
   /** When each query that holds a place got it. */
   private final Map<GatewayScope, Long> places = new HashMap<>();
 
-  private int openPlaces = PLACES;
-  private long meanRunNanos;
   private long turns;
   private long lastReview;
 
-  /** Long queues on the workers close places, down to so many. */
+  /** Long queues on the workers close a user's places, down to so many. */
   AdmissionQueue(int mostOfOneUser, int leastPlaces, long now) {
     this.leastPlaces = leastPlaces;
     lastReview = now;
@@ -126,28 +131,29 @@ final class AdmissionQueue {
       admitAll(now);
     }
     if (isQueued(query) && !query.wasAdmitted()) {
-      Duration limit = usefulWait(query);
+      Duration limit = usefulWait(query, user);
       if (Duration.ofNanos(now - user.queued.get(query).arrived).compareTo(limit) > 0) {
         throw overloaded(query, user, limit);
       }
     }
   }
 
-  private Duration usefulWait(GatewayScope query) {
-    return query.timeLimits().usefulWait(Duration.ofNanos((long) (RUN_OVER_MEAN * meanRunNanos)));
+  private static Duration usefulWait(GatewayScope query, UserQueue user) {
+    Duration usualRun = Duration.ofNanos((long) (RUN_OVER_MEAN * user.meanRunNanos));
+    return query.timeLimits().usefulWait(usualRun);
   }
 
   void remove(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
     Long admittedAt = places.remove(query);
-    if (admittedAt != null) {
+    if (admittedAt != null && user != null) {
       Duration bearable = Comparators.min(query.timeLimits().waitOnWorkers(), LONG_QUEUE);
       boolean waitedLong =
           query.progress().longestQueuedNanos()
               > Comparators.max(bearable, SHORTEST_LONG_QUEUE).toNanos();
-      openPlaces = Math.clamp(openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
+      user.openPlaces = Math.clamp(user.openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
       long ran = Math.min(now - admittedAt, 2 * LONG_QUEUE.toNanos());
-      meanRunNanos += (ran - meanRunNanos) / QUERIES_IN_USUAL_RUN;
+      user.meanRunNanos += (ran - user.meanRunNanos) / QUERIES_IN_USUAL_RUN;
     }
     if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
       if (user.running.isEmpty() && user.queued.isEmpty()) {
@@ -159,19 +165,25 @@ final class AdmissionQueue {
 
   /**
    * A query that would run out of time in the queue is spared the wait, and the workers its work.
+   * Queries run side by side and may all end at once. So the query's own limits count only when the
+   * pace rests on as many turns as its user has queries running.
    */
-  private void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
+  private static void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
     if (user.queued.isEmpty()) {
       return;
     }
-    Duration limit = Comparators.min(usefulWait(query), LONGEST_WAIT);
     Waiter first = user.queued.firstEntry().getValue();
+    long turnsTaken = user.admitted - first.admittedBefore;
+    Duration limit =
+        turnsTaken >= user.running.size()
+            ? Comparators.min(usefulWait(query, user), LONGEST_WAIT)
+            : LONGEST_WAIT;
     long waited = now - first.arrived;
     if (waited < Comparators.min(LEAST_EVIDENCE, limit.dividedBy(2)).toNanos()) {
       return;
     }
     // This is the queue's pace since its first query arrived.
-    long nanosForEach = waited / (user.admitted - first.admittedBefore + 1);
+    long nanosForEach = waited / (turnsTaken + 1);
     if (nanosForEach * user.queued.size() > limit.toNanos()) {
       throw overloaded(query, user, limit);
     }
@@ -184,7 +196,7 @@ final class AdmissionQueue {
   }
 
   private void freePlaces(long now) {
-    if (places.size() >= openPlaces && now - lastReview >= REVIEW_PAUSE.toNanos()) {
+    if (places.size() >= leastPlaces && now - lastReview >= REVIEW_PAUSE.toNanos()) {
       lastReview = now;
       places.entrySet().removeIf(place -> needsNoPlace(place.getKey(), now - place.getValue()));
     }
@@ -209,8 +221,14 @@ final class AdmissionQueue {
   private Optional<UserQueue> next() {
     return users.values().stream()
         .filter(user -> !user.queued.isEmpty())
-        .filter(user -> (places.size() < openPlaces || user.running.isEmpty()) && hasRoom(user))
+        .filter(user -> (user.running.isEmpty() || hasFreePlace(user)) && hasRoom(user))
         .min(NEEDIEST_FIRST);
+  }
+
+  private boolean hasFreePlace(UserQueue user) {
+    return places.size() < user.openPlaces
+        || (places.size() < PLACES
+            && Sets.intersection(user.running, places.keySet()).size() < user.openPlaces);
   }
 
   private boolean hasRoom(UserQueue user) {

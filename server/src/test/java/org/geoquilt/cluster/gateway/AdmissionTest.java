@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -82,8 +81,7 @@ class AdmissionTest {
     thirdEntry.get();
   }
 
-  /** Stops the clock, and gives every place to one user. */
-  private List<GatewayScope> fillPlaces(int mostOfOneUser) {
+  private void stopClock(int mostOfOneUser) {
     admission =
         new Admission(
             mostOfOneUser,
@@ -93,18 +91,46 @@ class AdmissionTest {
                 return now.get();
               }
             });
+  }
+
+  /** Stops the clock, and gives every place to one user. */
+  private List<GatewayScope> fillPlaces(int mostOfOneUser) {
+    stopClock(mostOfOneUser);
     return Stream.generate(() -> running("ann")).limit(AdmissionQueue.PLACES).toList();
+  }
+
+  /** Ends all but the fewest of a full set of places after long waits, and returns those few. */
+  private List<GatewayScope> closePlaces(TimeLimits limits, Duration waitOnWorkers) {
+    List<GatewayScope> all = fillPlaces(Admission.MOST_RUNNING);
+    for (GatewayScope query : all.subList(Admission.LEAST_WIDE_PLACES, all.size())) {
+      query.limitTime(limits);
+      query.progress().noteQueued(waitOnWorkers.toNanos());
+      query.leaveAdmission();
+    }
+    return all.subList(0, Admission.LEAST_WIDE_PLACES);
+  }
+
+  @Test
+  void testOneUsersTimeoutsCloseNoPlacesOfAnother() throws InterruptedException {
+    Duration timeout = Duration.ofMillis(400);
+    closePlaces(new TimeLimits(timeout, TimeLimits.FOREVER), timeout);
+
+    for (int place = Admission.LEAST_WIDE_PLACES; place < AdmissionQueue.PLACES; place++) {
+      GatewayScope query = query("bob");
+      Thread thread = Thread.ofPlatform().daemon().start(() -> query.awaitAdmission(false));
+      while (!thread.join(Duration.ofMillis(1))) {
+        assertThat(query.isQueued()).as("the query for place %d waits", place).isFalse();
+      }
+    }
+
+    var _ = queued(query("bob"));
   }
 
   @Test
   void testLongQueuesOnWorkersClosePlacesAndShortOnesOpenThem()
       throws ExecutionException, InterruptedException {
-    for (GatewayScope query : fillPlaces(Admission.MOST_RUNNING)) {
-      query.progress().noteQueued(2 * AdmissionQueue.LONG_QUEUE.toNanos());
-      query.leaveAdmission();
-    }
     List<GatewayScope> few =
-        Stream.generate(() -> running("ann")).limit(Admission.LEAST_WIDE_PLACES).toList();
+        closePlaces(TimeLimits.NONE, AdmissionQueue.LONG_QUEUE.multipliedBy(2));
     List<Future<?>> entries = List.of(queued(query("ann")), queued(query("ann")));
 
     few.getFirst().leaveAdmission();
@@ -159,18 +185,36 @@ class AdmissionTest {
   }
 
   @Test
-  void testQueryThatWouldTimeOutInTheQueueIsRefusedAtTheDoor() {
-    fillPlaces(AdmissionQueue.PLACES);
-    List<GatewayScope> waiting = List.of(query("ann"), query("ann"), query("ann"));
-    var _ = queued(waiting.get(0));
-    var _ = queued(waiting.get(1));
+  void testQueryThatWouldTimeOutInTheQueueIsRefusedAtTheDoor()
+      throws ExecutionException, InterruptedException {
+    stopClock(1);
+    GatewayScope first = running("ann");
+    List<GatewayScope> waiting = Stream.generate(() -> query("ann")).limit(6).toList();
+    List<Future<?>> entries =
+        waiting.stream().limit(5).<Future<?>>map(AdmissionTest::queued).toList();
+    first.leaveAdmission();
+    entries.getFirst().get();
     now.set(Duration.ofMillis(600).toNanos());
 
-    GatewayScope hurried = query("ann");
-    hurried.limitTime(new TimeLimits(Duration.ofSeconds(1), TimeLimits.FOREVER));
+    GatewayScope hurried = hurried(Duration.ofSeconds(1), TimeLimits.FOREVER);
     assertThatThrownBy(() -> hurried.awaitAdmission(false)).hasMessageContaining("within 1000 ms");
-    var _ = queued(waiting.get(2));
+    var _ = queued(waiting.getLast());
     waiting.forEach(each -> each.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough")));
+  }
+
+  @Test
+  void testShortQueueBehindManyRunningQueriesRefusesNobody()
+      throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
+    for (int waiting = 0; waiting < 4; waiting++) {
+      var _ = queued(query("ann"));
+    }
+    now.set(Duration.ofMillis(7600).toNanos());
+
+    Future<?> entry = queued(hurried(Duration.ofSeconds(15), TimeLimits.FOREVER));
+
+    running.subList(0, 5).forEach(GatewayScope::leaveAdmission);
+    entry.get();
   }
 
   private GatewayScope hurried(Duration answer, Duration turn) {
@@ -212,10 +256,12 @@ class AdmissionTest {
   /** It could start within its second, and would be cancelled half way. */
   @Test
   void testQueryThatCouldNotEndInTimeIsRefused() {
-    List<GatewayScope> running = new ArrayList<>(fillPlaces(Admission.MOST_RUNNING));
+    List<GatewayScope> running = fillPlaces(Admission.MOST_RUNNING);
     now.addAndGet(Duration.ofMillis(400).toNanos());
-    running.forEach(GatewayScope::leaveAdmission);
-    running.replaceAll(_ -> running("ann"));
+    for (GatewayScope query : running) {
+      query.leaveAdmission();
+      running("ann");
+    }
     Future<?> entry = queued(hurried(Duration.ofSeconds(1), TimeLimits.FOREVER));
 
     now.addAndGet(Duration.ofMillis(600).toNanos());
@@ -225,13 +271,10 @@ class AdmissionTest {
 
   @Test
   void testHurriedQueriesKeepTheWorkersQueuesShorter() {
-    for (GatewayScope query : fillPlaces(Admission.MOST_RUNNING)) {
-      query.limitTime(new TimeLimits(TimeLimits.FOREVER, Duration.ofSeconds(1)));
-      query.progress().noteQueued(AdmissionQueue.LONG_QUEUE.toNanos() / 2);
-      query.leaveAdmission();
-    }
     List<GatewayScope> few =
-        Stream.generate(() -> running("ann")).limit(Admission.LEAST_WIDE_PLACES).toList();
+        closePlaces(
+            new TimeLimits(TimeLimits.FOREVER, Duration.ofSeconds(1)),
+            AdmissionQueue.LONG_QUEUE.dividedBy(2));
 
     var _ = queued(query("ann"));
 
