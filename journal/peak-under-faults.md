@@ -15,3 +15,14 @@ The client sends each gateway an empty query four times a second. After 1.5 s of
 A request that loses its connection, or gets 57P01 or 58000, goes to the next gateway, and a write keeps its label. Its wait counts from when it was due, and its errors are still listed.
 
 It is off by default, since Peak counts every error as a miss, and a run without faults should have none. Clients do not go back to a gateway that returns.
+
+## An independent check
+
+It read the client, and planted faults in `PeakTest`. A wait includes its failed attempts, and a write that is stored again or wrongly called stored is found. Two things were mended, and their tests failed before.
+
+- **A refused write that was stored went unnoticed.** 58000 promises that nothing is stored, but the second attempt's 23G01 was taken for a success. That now counts as a phantom, unless some attempt's outcome was unknown. A correction must then also change exactly one row.
+- **The summary line hid the errors,** with `failed=0` as after a faultless run. It now has `sent_again`, and a run meets Peak only if that is 0 too.
+
+Earlier runs with `--fail-over` could not have seen such a phantom. They could see lost, doubled and torn writes.
+
+**One thing still flatters.** Since no client goes back, a gateway that returns gets no traffic, and the figures for a healed cut or a restarted zone leave out its cold start. No test covers the probe of a silent gateway.

@@ -35,6 +35,7 @@ final class WaitTable {
     private final double due;
     private volatile double answeredAt = FOR_EVER;
     private volatile boolean failed;
+    private volatile boolean wasSentAgain;
 
     private Wait(RequestClass kind, double due) {
       this.kind = kind;
@@ -51,6 +52,9 @@ final class WaitTable {
     void failed(SQLException error, boolean isSentAgain) {
       if (!closed) {
         failed = !isSentAgain;
+        if (isSentAgain) {
+          wasSentAgain = true;
+        }
         String cause = kind.label() + " " + error.getSQLState();
         if (errors.add(cause, 1) < ERRORS_PRINTED) {
           out.printf(Locale.ROOT, "FAILED %s, due at %.1f s: %s%n", cause, due, error.getMessage());
@@ -169,6 +173,7 @@ final class WaitTable {
     fields.add("worst=" + format(percentile(waits, 1)));
     fields.add("on_time_percent=" + percentOnTime(waits));
     fields.add("failed=" + count(waits, wait -> wait.failed));
+    fields.add("sent_again=" + count(waits, wait -> wait.wasSentAgain));
     fields.add("unanswered=" + count(waits, Wait::isUnanswered));
     return String.join(" ", fields);
   }

@@ -42,9 +42,9 @@ final class WriteRequests {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
   private static final int MOST_DRAWS_OF_OLD_ROWS = 1000;
 
-  /** The statements of one write. */
+  /** The statements of one write. They are told whether an earlier attempt may have been stored. */
   private interface Statements {
-    void sendTo(BenchClient client, boolean isRetry) throws SQLException;
+    void sendTo(BenchClient client, boolean isInDoubt) throws SQLException;
   }
 
   /** A server that knows nothing of producers takes this for an ordinary label. */
@@ -110,10 +110,10 @@ final class WriteRequests {
     List<AtlasRow> burns = List.of(atlas.row(AtlasTable.BURNS, burnId.getAsLong()));
     Statements burn = load(AtlasTable.BURNS, burns, Feed.isCopied(number));
     Statements both =
-        (client, isRetry) -> {
+        (client, isInDoubt) -> {
           client.execute("BEGIN");
-          rows.sendTo(client, isRetry);
-          burn.sendTo(client, isRetry);
+          rows.sendTo(client, isInDoubt);
+          burn.sendTo(client, isInDoubt);
           client.execute("COMMIT");
         };
     return new LabelledWrite(() -> begin(new Write.FeedLoad(number)), _ -> both);
@@ -158,7 +158,7 @@ final class WriteRequests {
   private Request correction(Arrival arrival) {
     return new LabelledWrite(
         () -> beginCorrection(new SplittableRandom(arrival.seed())),
-        write -> (client, isRetry) -> correct(client, (Write.Correction) write, isRetry));
+        write -> (client, isInDoubt) -> correct(client, (Write.Correction) write, isInDoubt));
   }
 
   /** Three in four are of the newest row that is left. If the feed has left none, an old row is. */
@@ -176,14 +176,14 @@ final class WriteRequests {
     throw new IllegalStateException("the old rows for corrections are used up; load Atlas again");
   }
 
-  private void correct(BenchClient client, Write.Correction correction, boolean isRetry)
+  private void correct(BenchClient client, Write.Correction correction, boolean isInDoubt)
       throws SQLException {
     String change =
         Feed.isDeletion(correction.id())
             ? "DELETE FROM sightings"
             : "UPDATE sightings SET individuals = individuals + " + Feed.ADDED_INDIVIDUALS;
     int rows = client.update(change + " WHERE id = " + correction.id());
-    if (rows != 1 && !isRetry) {
+    if (rows != 1 && !isInDoubt) {
       findings.add(Findings.Fault.WRONG, correction, "it changed " + rows + " rows instead of one");
     }
   }
@@ -197,6 +197,9 @@ final class WriteRequests {
     private Write write;
     private boolean ended;
 
+    /** Whether the outcome of any attempt is unknown. Any other error says that none is stored. */
+    private boolean isInDoubt;
+
     LabelledWrite(Supplier<Write> begin, Function<Write, Statements> statements) {
       this.begin = begin;
       this.statements = statements;
@@ -209,7 +212,7 @@ final class WriteRequests {
               idle.poll(), () -> new Label(labelPrefix + producers.incrementAndGet(), 1));
       write = begin.get();
       try {
-        attempt(link, false);
+        attempt(link);
       } catch (SQLException e) {
         boolean isSentAgain = GatewayLink.isOutcomeUnknown(e) || link.failsOver(e);
         if (!isSentAgain && !(write instanceof Write.LateLoad)) {
@@ -224,10 +227,12 @@ final class WriteRequests {
     @Override
     public void sendAgain(GatewayLink link) throws SQLException {
       try {
-        attempt(link, true);
+        attempt(link);
       } catch (SQLException e) {
         if (!ALREADY_COMMITTED.equals(e.getSQLState())) {
           throw e;
+        } else if (!isInDoubt) {
+          findings.add(Findings.Fault.PHANTOM, write, "it was refused, but its label is committed");
         }
         acknowledge(link);
         link.recoverFrom(e);
@@ -247,10 +252,15 @@ final class WriteRequests {
       }
     }
 
-    private void attempt(GatewayLink link, boolean isRetry) throws SQLException {
+    private void attempt(GatewayLink link) throws SQLException {
       BenchClient client = link.client();
       client.execute("SET geoquilt.load_label = '" + label.text() + "'");
-      statements.apply(write).sendTo(client, isRetry);
+      try {
+        statements.apply(write).sendTo(client, isInDoubt);
+      } catch (SQLException e) {
+        isInDoubt |= GatewayLink.isOutcomeUnknown(e);
+        throw e;
+      }
       acknowledge(link);
     }
 

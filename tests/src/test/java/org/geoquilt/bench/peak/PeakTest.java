@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
@@ -205,13 +206,7 @@ class PeakTest {
 
   @Test
   void testFindsRefusedLoadThatWasStored() throws InterruptedException {
-    Plant refusedAfterwards =
-        (sql, sound) -> {
-          sound.run(sql);
-          throw new SQLException("planted", "58000");
-        };
-
-    run(FEED_ONLY, once(INSERT_SIGHTINGS, refusedAfterwards)).assertFound("phantom");
+    run(FEED_ONLY, once(INSERT_SIGHTINGS, failsAfterwards("58000"))).assertFound("phantom");
   }
 
   @Test
@@ -257,17 +252,73 @@ class PeakTest {
 
   @Test
   void testFailoverSendsWritesAgainAndStoresThemOnce() throws InterruptedException {
+    Outcome outcome = runWithFailover(writesOnly(4, 1), losesConnections());
+
+    outcome.assertPassed();
+    assertThat(outcome.printed).containsPattern("errors: .*08006");
+    assertThat(outcome.count("failed")).as(outcome.printed).isZero();
+    assertThat(outcome.count("unresolved")).as(outcome.printed).isZero();
+  }
+
+  @Test
+  void testFailoverReportsTheFailedAttemptAndItsTime() throws InterruptedException {
+    Plant failsLate =
+        (_, _) -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          throw new SQLException("planted", "58000");
+        };
+
+    Outcome outcome = runWithFailover(FEED_ONLY, once(INSERT_SIGHTINGS, failsLate));
+
+    outcome.assertPassed();
+    assertThat(Double.parseDouble(outcome.field("worst"))).isGreaterThanOrEqualTo(2);
+    assertThat(outcome.field("sent_again")).as(outcome.printed).isEqualTo("1");
+  }
+
+  @Test
+  void testFailoverFindsRefusedLoadThatWasStored() throws InterruptedException {
+    runWithFailover(FEED_ONLY, once(INSERT_SIGHTINGS, failsAfterwards("58000")))
+        .assertFound("phantom");
+  }
+
+  @Test
+  void testFailoverFindsLoadThatIsStoredAgain() throws InterruptedException {
+    Plant losesOne = once(INSERT_SIGHTINGS, failsAfterwards("08006"));
+    Plant ignoresLabels =
+        (sql, sound) -> sql.contains("load_label") ? false : losesOne.run(sql, sound);
+
+    runWithFailover(FEED_ONLY, ignoresLabels).assertFound("doubled");
+  }
+
+  @Test
+  void testFailoverFindsLoadThatIsWronglyCalledStored() throws InterruptedException {
+    AtomicReference<String> victim = new AtomicReference<>();
+    Plant neverStoresOne =
+        (sql, sound) -> {
+          if (sql.equals(victim.get())) {
+            throw new SQLException("planted", "23G01");
+          } else if (sql.startsWith(INSERT_SIGHTINGS) && victim.compareAndSet(null, sql)) {
+            throw new SQLException("planted", "08006");
+          }
+          return sql.contains("load_label") ? false : sound.run(sql);
+        };
+
+    runWithFailover(FEED_ONLY, neverStoresOne).assertFound("lost");
+  }
+
+  private static Outcome runWithFailover(PeakTraffic traffic, Plant plant)
+      throws InterruptedException {
     Gateways sound = Gateways.of(server);
     try (Failover failover = Failover.watch(sound)) {
-      Gateways faulty = FaultyConnections.plant(sound.with(failover), losesConnections());
-
-      Outcome outcome = run(faulty, writesOnly(4, 1));
-
-      outcome.assertPassed();
-      assertThat(outcome.printed).containsPattern("errors: .*08006");
-      assertThat(outcome.count("failed")).as(outcome.printed).isZero();
-      assertThat(outcome.count("unresolved")).as(outcome.printed).isZero();
+      return run(FaultyConnections.plant(sound.with(failover), plant), traffic);
     }
+  }
+
+  private static Plant failsAfterwards(String state) {
+    return (sql, sound) -> {
+      sound.run(sql);
+      throw new SQLException("planted", state);
+    };
   }
 
   /** Of four writes, one loses its connection after it has run, and one before. */
