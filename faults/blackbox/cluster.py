@@ -10,6 +10,7 @@ import subprocess
 
 from .commands import ROOT, geoquilt, output
 from .disks import BlockDisk
+from .nodes import Nodes
 from .scratch import scratch_files
 from .wire import Login
 
@@ -22,7 +23,7 @@ SMALL_POOL_MIB = 16
 SETTINGS = ["--min-tiles", "200", "--repair-after", str(REPAIR_SECONDS)]
 
 
-class Cluster:
+class Cluster(Nodes):
     """A private cluster runs inside `faults/network empty`, with a namespace and a disk for each node.
 
     Any other gives each node a loopback address, and can neither cut a link nor fill a disk. The workers of
@@ -59,8 +60,7 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
-        for node in self.hosts:
-            self.kill(node)
+        self.kill_all()
 
     @property
     def workers(self):
@@ -74,6 +74,9 @@ class Cluster:
 
     def disk(self, node):
         return self.directory / "disks" / node
+
+    def nodes(self):
+        return list(self.hosts)
 
     def running(self, node):
         return node in self.processes and self.processes[node].poll() is None
@@ -123,12 +126,10 @@ class Cluster:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._environment(node), process_group=0
             )
 
-    def signal(self, node, number):
-        if self.running(node):
-            os.killpg(self.processes[node].pid, number)
+    def _addressee(self, node):
+        return -self.processes[node].pid
 
-    def kill(self, node):
-        self.signal(node, signal.SIGKILL)
+    def _await_exit(self, node):
         if node in self.processes:
             self.processes.pop(node).wait()
             if node in self.block_disks:

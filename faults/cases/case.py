@@ -3,7 +3,6 @@
 import atexit
 import contextlib
 import os
-import shlex
 import shutil
 import signal
 import subprocess
@@ -11,13 +10,15 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NoReturn
 
 import psycopg
 
-LAUNCHER = Path(os.environ.get("GEOQUILT", Path(__file__).parents[2] / "geoquilt")).resolve()
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from faults.blackbox.commands import LAUNCHER as LAUNCHER  # noqa: E402
+from faults.blackbox.nodes import UpCluster  # noqa: E402
+
 PORT = int(os.environ.get("CASE_PORT", "6400"))
 SCRATCH = Path(tempfile.mkdtemp(prefix="case-"))
 atexit.register(shutil.rmtree, SCRATCH, ignore_errors=True)
@@ -38,6 +39,22 @@ def wait_until(condition: Callable[[], object], seconds: float, pause: float = 0
                 return True
         time.sleep(pause)
     return False
+
+
+def run_within(*command: object, **variables: str) -> None:
+    """Starts this case anew under a command such as `unshare --mount`, and returns only there."""
+    if "CASE_PRIVATE" not in os.environ:
+        shutil.rmtree(SCRATCH)
+        os.execvpe(str(command[0]), [*map(str, command), *sys.argv], os.environ | {"CASE_PRIVATE": "1"} | variables)
+
+
+def small_disk(node: str, size: str) -> Path:
+    """Gives a node of the first cluster a disk of this size, or with "" one disk to all. The case must run within `unshare --mount`."""
+    disk = SCRATCH / "cluster-0" / node
+    disk.mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", disk], check=True)
+    atexit.register(subprocess.call, ["umount", "--lazy", disk])
+    return disk
 
 
 class Server:
@@ -65,31 +82,14 @@ class Server:
         return subprocess.run(list(map(str, command)), **settings | options)
 
 
-class Cluster(Server):
+class Cluster(UpCluster, Server):
     """A cluster of `geoquilt up`, on 100 ports from CASE_PORT + offset. It is killed when the case ends."""
 
     def __init__(self, workers: int = 3, *options: object, offset: int = 0, launcher: Any = LAUNCHER) -> None:
-        self.port, self.launcher, self.dir, self.env = PORT + offset, launcher, SCRATCH / f"cluster-{offset}", {}
         sizes = [word for pair in (("--memory", "1g"), ("--threads", "2")) if pair[0] not in options for word in pair]
-        self.options = ["--workers", str(workers), *sizes, *map(str, options)]
+        super().__init__(SCRATCH / f"cluster-{offset}", PORT + offset, launcher, ["--workers", str(workers), *sizes, *map(str, options)])
         atexit.register(self.kill_all)
         self.up()
-
-    def up(self, *options: object, check: bool = True, timeout: float = 400) -> Any:
-        done = self.geoquilt("up", "--dir", self.dir, "--port", self.port, *self.options, *options, timeout=timeout, env=os.environ)
-        if check and done.returncode:
-            raise RuntimeError(f"up failed: {done.stdout}{done.stderr}")
-        with contextlib.suppress(FileNotFoundError):
-            words = shlex.split((self.dir / "env").read_text(), comments=True)
-            self.env = {name: value for name, equals, value in (word.partition("=") for word in words) if equals}
-        return done
-
-    def start(self, nodes: list[str], *options: str) -> None:
-        """Starts some nodes at the same time, and waits until each serves or has given up."""
-        with ThreadPoolExecutor(len(nodes) + 1) as threads:
-            starts = [threads.submit(self.up, "--only", node, *options, check=False) for node in nodes]
-        for each in starts:
-            each.result()
 
     def geoquilt(self, *arguments: object, **options: Any) -> Any:
         return self.run(self.launcher, *arguments, **options)
@@ -97,29 +97,6 @@ class Cluster(Server):
     def gateway(self, number: int) -> dict[str, Any]:
         """Returns the options of a connection to one gateway, counted from 1."""
         return {"host": "127.0.0.1", "port": self.port + number - 1}
-
-    def nodes(self) -> list[str]:
-        return sorted(file.parent.name for file in self.dir.glob("*/pid"))
-
-    def pid(self, node: str) -> int:
-        return int((self.dir / node / "pid").read_text())
-
-    def alive(self, node: str) -> bool:
-        with contextlib.suppress(OSError, ValueError):
-            return bytes(self.dir) in Path(f"/proc/{self.pid(node)}/cmdline").read_bytes()
-        return False
-
-    def signal(self, node: str, number: int) -> None:
-        if self.alive(node):
-            os.kill(self.pid(node), number)
-
-    def kill(self, *nodes: str) -> None:
-        for node in nodes:
-            self.signal(node, signal.SIGKILL)
-        wait_until(lambda: not any(map(self.alive, nodes)), 30, 0.05)
-
-    def kill_all(self) -> None:
-        self.kill(*self.nodes())
 
 
 class Postgis(Server):
