@@ -8,6 +8,6 @@
 
 **Fix.** It binds only the rules that it states. A lasting table's rule is never bound to a temporary table.
 
-**Test.** `RuleConstantsTest.testAlterationBindsNoRuleButItsOwnAndNoneToATemporaryTable` failed without the fix, at its temporary table. The case in `faults/cases` has the upgrade.
+**Test.** A test of `RuleConstantsTest` failed without the fix, at its temporary table. It is now `testAlterationBindsNoRuleButItsOwn` and `testOnlyATemporaryTableMayNameATemporaryOne`. The case in `faults/cases` has the upgrade.
 
 **Cost.** A rule of 0.3 follows its name until it is stated again.

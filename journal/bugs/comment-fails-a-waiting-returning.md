@@ -8,6 +8,6 @@
 
 **Fix.** To read a table as it was needs only its columns and its log. The recheck asks for the rest by itself.
 
-**Test.** Two runs of `LockWaitsTest.testVolatileFunctionInReturningSeesTheHoldersOtherChanges` failed without the fix. The case is `faults/cases/comment-fails-a-waiting-returning`.
+**Test.** Two runs of `LockWaitsTest.testVolatileFunctionInReturningSeesTheHoldersOtherChanges` failed without the fix.
 
 **Cost.** None.

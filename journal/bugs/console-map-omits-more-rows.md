@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the latest fixes to the console, in Chromium at 3c4eb43b.
 
-**How it showed.** Each way has a case in `faults/cases`.
+**How it showed.** Each way had a case, which [tests have replaced](../cases-and-their-tests.md).
 
 | case | cause |
 |---|---|

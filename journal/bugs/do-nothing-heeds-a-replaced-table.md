@@ -8,6 +8,6 @@
 
 **Fix.** The rows of a dropped table count as gone, and under `REPEATABLE READ` a duplicate is always looked up in the latest version. Both statements get 40001, as after a `DELETE`.
 
-**Test.** `LockWaitsTest.testRepeatableReadHeedsNoKeyThatWentWithItsTable` failed without the fix. The cases are `do-nothing-heeds-a-replaced-table` and `truncated-key-is-a-duplicate` in `faults/cases`.
+**Test.** `LockWaitsTest.testRepeatableReadHeedsNoKeyThatWentWithItsTable` failed without the fix. It replaces the cases `do-nothing-heeds-a-replaced-table` and `truncated-key-is-a-duplicate`.
 
 **Cost.** Such a 23505 takes one more snapshot.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks afterwards, and in a truncated table whether the block has removed one. A scan of the block's own parts finds as many rows as their counts say only if every tombstone names one of its own rows.
 
-**Test.** All seven runs of `ReloadsTest.testReloadChangesItsOwnRowsBesideTheLoad` failed without the fix. Three more blocks that do change the feed's row must fail. The case is `faults/cases/feed-fails-a-reload-that-updates-its-own-rows`.
+**Test.** All seven runs of `ReloadsTest.testReloadChangesItsOwnRowsBesideTheLoad` failed without the fix. Three more blocks that do change the feed's row must fail.
 
 **Cost.** Once a feed has passed, each such statement counts the block's rows. An `UPDATE` without `WHERE` still gets 40001, since it finds the feed's rows too.

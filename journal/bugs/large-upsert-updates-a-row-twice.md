@@ -8,6 +8,6 @@
 
 **Fix.** `KeyConflicts` remembers the updated rows, and later chunks do not find them. The second proposal is inserted, as in PostgreSQL. Within one chunk it is still refused with 0A000.
 
-**Test.** `CompoundChangesTest.testUpsertInsertsAKeyThatItHasFreedLongBefore` failed without the fix. The case is `faults/cases/large-upsert-updates-a-row-twice`.
+**Test.** `CompoundChangesTest.testUpsertInsertsAKeyThatItHasFreedLongBefore` failed without the fix.
 
 **Cost.** The gateway keeps about 16 more bytes for each updated row, until the statement ends.

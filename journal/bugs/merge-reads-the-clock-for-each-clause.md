@@ -8,6 +8,6 @@
 
 **Fix.** All plans of one execution of a change share one `StatementClock`.
 
-**Test.** `CompoundChangesTest.testAllClausesOfAMergeReadOneTime` failed without the fix. The case is `faults/cases/merge-reads-the-clock-for-each-clause`.
+**Test.** `CompoundChangesTest.testAllClausesOfAMergeReadOneTime` failed without the fix.
 
 **Cost.** In such a statement, `SET` and `RETURNING` read that one time too.

@@ -9,6 +9,6 @@ The block then added tombstones from its old snapshot to that edit, and nothing 
 
 **Fix.** The early search puts the write set back afterwards. The progress of the search for keys was already put back, the read set lowers its mark with each new row, and a rebase resets the edits to its own snapshot.
 
-**Test.** Both runs of `LockWaitsTest.testEarlySearchForConflictsHidesNoneFromALaterStatement` committed without the fix. The case is `faults/cases/repeatable-read-overwrites-a-later-update`.
+**Test.** Both runs of `LockWaitsTest.testEarlySearchForConflictsHidesNoneFromALaterStatement` committed without the fix.
 
 **Cost.** Such a block counts the table's rows again at each early search, and at its commit.

@@ -4,7 +4,7 @@
 
 **Cause.** Since 7192c524, a statement that reads a table with hidden rows was [exported in runs](../exports-in-runs.md) too, because runs do not show in the rows.
 But each run is a line of `system.queries`, and a result is cut beforehand if it should have eight times the stored rows of its other tables.
-In `faults/cases/runs-of-an-export-count-hidden-rows`, a reader joins more and more rows of an open table with a guarded one. She sees 10 of its 1,437 rows, and 15 exports tell her that it has about 1,432.
+In its case, a reader joins more and more rows of an open table with a guarded one. She sees 10 of its 1,437 rows, and 15 exports tell her that it has about 1,432.
 
 Places did not leak in three trials. A view or a grant of columns that hides the place is sorted behind a barrier, and got no runs. A policy's barrier keeps a reader's conditions from the columns' statistics.
 

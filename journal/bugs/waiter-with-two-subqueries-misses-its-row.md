@@ -8,6 +8,6 @@
 
 **Fix.** It keeps a scan that ends with its row id, as every scan of a logical plan does. Nothing else copies a scan before the optimizer.
 
-**Test.** `LockWaitsTest.testRecheckFollowsScansThroughSeveralSubqueries` failed without the fix. The cases are `waiter-with-two-subqueries-misses-its-row` and `waiter-looks-up-an-old-value` in `faults/cases`.
+**Test.** `LockWaitsTest.testRecheckFollowsScansThroughSeveralSubqueries` failed without the fix. It replaces the cases `waiter-with-two-subqueries-misses-its-row` and `waiter-looks-up-an-old-value`.
 
 **Cost.** None.

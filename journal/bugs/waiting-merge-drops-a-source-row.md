@@ -8,6 +8,6 @@
 
 **Fix.** Such a row is in doubt if it still passes the subquery, and has changed in a column that `ON` reads. The statement then fails with 40001, as part of `nested-subquery-fails-after-a-wait`.
 
-**Test.** One run of `LockWaitsTest.testWaiterFailsRatherThanGuessItsPartners` committed without the fix. The case is `faults/cases/waiting-merge-drops-a-source-row`.
+**Test.** One run of `LockWaitsTest.testWaiterFailsRatherThanGuessItsPartners` committed without the fix.
 
 **Cost.** One more query after a wait.
