@@ -39,38 +39,6 @@ workers would scale further, but tasks would no longer be stateless. Analysts' w
 **A scalar subquery** used to fail inside its aggregate on a second row, even in a branch of `CASE` that
 nobody took. It now gives a value and a count, and the count is checked where the value is used.
 
-## Details as of release 0.3
+## Remote probes in a chain
 
-### Spatial joins
-
-A join is a spatial join, and is searched by place, if it has one of these conditions on shapes from its two sides, stored or
-computed: a predicate that implies contact, `ST_Equals`, `ST_Relate` with such a pattern, `&&`, `~`, `@`, `~=`,
-an `OR` of predicates on the same two shapes, `ST_DWithin`, or `ST_Distance(a, b) < d` (also `<->`, `ST_DistanceSphere` and `ST_DistanceSpheroid`). The distance may be
-a constant, come from either side, or be a sum of one term from each. So is
-`LATERAL (... ORDER BY a <-> b LIMIT k)`. With neither that nor an equality, all pairs are compared.
-`EXPLAIN` shows which, and what moves. Between points, equalities and ranges beside a distance narrow its search.
-
-These read only the tiles that can matter:
-- any of those conditions with a constant or a scalar subquery as the other shape, or as the distance;
-- comparisons of `ST_X` and `ST_Y` with constants, in a table of points;
-- `ORDER BY` a distance to such a shape, or between two tables, with a `LIMIT` of up to 100,000.
-
-A comparison of a column with constants also filters the column that a join equates with it.
-
-Such a join fails (22023) if two of the shapes that it could compare have different SRIDs, however far apart they lie.
-Conditions on one table come first, unless they hold a subquery. So does an equality of the two sides, such as `a.zone = b.zone` or
-`ST_SRID(a.g) = ST_SRID(b.g)`; also by `IS NOT DISTINCT FROM`, or through a third table.
-Another condition on both does not, and nor does a `CASE` around the join. Empty shapes and the box operators need no equal SRIDs.
-
-These are right, but cost more:
-- A join that also has an equality reads its sides twice, and searches by boxes, if their SRIDs may differ. That includes a column that
-  neither places its table nor declares an SRID in its type, and a shape whose SRID comes from its row.
-- A computed side is made anew for each query, and [brought to the probes near it](spatial-exchange.md#details-as-of-release-03). It has no join index.
-- On geography, the shapes of a searched table that have very long edges, lie around a pole or across the antimeridian, or are giants whose parts overlap,
-  go to every task. If they are more than 1 MiB, they widen every search instead. A geography table that an earlier release filled is searched
-  as if it had such a shape, until it is copied with `CREATE TABLE AS`, unless it has only points or its type says that it holds lines.
-- A join by distance of two tables that both have giants brings all the shapes along each giant of one of them to its home.
-- A row whose nearest neighbours must pass a condition on both rows looks at ever more of them. If none passes, it reads the whole
-  table; an `ST_DWithin` in the same subquery bounds that.
-- In a chain, each worker that gets a remote probe asks its own neighbours. Three tables of
-  continents in a row took 14,000 tasks on 24 workers; chains of small shapes took under 100.
+In release 0.3, each worker that got a remote probe asked its own neighbours. Three tables of continents in a row took 14,000 tasks on 24 workers, and chains of small shapes took under 100.

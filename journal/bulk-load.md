@@ -84,18 +84,3 @@ The first 20 s flatter it, since parts that stay apart are not indexed ahead; be
 table's p99 was 6.6 s against 9.2 s.
 
 So the wait stays, and a load from many writers now merges *before* it is published: readers never meet its pieces.
-
-## Details as of release 0.3
-
-### One load from many writers
-
-[The manual](../docs/files.md#many-files-many-writers) has the four steps. Readers of `sightings` see all of the rows or none. A writer that fails sends its file again under its
-label; to give up, drop the staging table. `append` drops it too, takes a label like any load and several pairs
-of tables at once, moves no bytes, and cannot run in a transaction block, before another statement of its message, or on a table with a serial column, a key, a check or a default.
-
-While the first transaction is open, tiles move only if workers come or go, and newer tables are not
-merged; as with any open load, nothing newer is cleaned up either. Afterwards each worker merges its
-segments, one from each writer, so it needs room for a second copy of the table: rows cross the network once, but
-are [written twice, on purpose](bulk-load.md#written-once-or-twice). Step 1 only saves moving rows,
-so `reserve` waits two minutes at most for the tiles. About 8,000 sampled rows for each worker and each `expect` are used, and two such samples
-of the largest table are enough.

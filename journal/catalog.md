@@ -128,10 +128,3 @@ intact, it joined an old catalog that had since passed the remembered version ag
   and refuses a catalog that lacks it, or that has a later start at a version below the one it saw.
 
 Not covered, until [segments named their cluster](stored-formats.md#whose-segment-is-it): the file deleted *and* a wrong catalog; a catalog that went back by less than the 10 s between two records; more than 64 starts since.
-
-## Details as of release 0.3
-
-### A paused coordinator
-
-The other coordinators give a silent leader up after 1.5 s. A node whose requests to the catalog stall checks every coordinator, and leaves its own if that is silent for a second.
-A coordinator's disk must sync within 4 s, or it drops out of the quorum and joins again.

@@ -65,24 +65,3 @@ had run for more than two minutes, so there was hardly a warm mirror to go to. A
 
 Under overload, looking for stragglers took an eighth of a gateway, since each waiting query built several sets every 25 ms. The usual look is now one pass, and it is made less often when tasks take long.
 Neither this nor the two changes for sick workers has been measured since.
-
-## Details as of release 0.3
-
-### Which mirror answers
-
-| situation | choice |
-|---|---|
-| The mirrors' tasks have had to queue more than four times a second | Each region goes whole to the mirror that should finish first. A wide query then uses a third of the workers. If it shuffles many rows to group, sort or join them, all the mirrors read those. |
-| The mirrors have room | The region is cut among them, so a lone query uses every core. |
-| The query reads 16 regions or more, and one like it ran in the last 10 s | Only the regions that were [slow for it](cutting-regions.md) are cut. One that took over twice the mean is cut even if its mirrors are busy. |
-| The query is light, such as a map's window | It goes to as few workers as can answer it. Like a lookup by id, it [passes their queues](fairness.md#details-as-of-release-03). |
-
-A mirror should finish after its backlog plus the new task, times its *handicap*. A mirror with over twice the best one's handicap gets no piece of a region that is cut.
-
-| the worker | its handicap |
-|---|---|
-| is [warming up](warm-up.md#details-as-of-release-03) after a restart | it is chosen last |
-| has just started, or a third of its rows are new | 16, halving every 7.5 s; none if it holds under 8 MiB |
-| gets under a third of the median worker's CPU speed | as many times as it is slower |
-| is far away, or keeps stopping | one more for each 20 ms that its calls spend on the way, up to 6 |
-| cannot reach two workers that the gateway can | it is chosen last |

@@ -112,36 +112,3 @@ faults were found by reading, and each now has a test against real nodes.
 - **A copy with a gap voted when all three coordinators started together**, since it was replaced only
   if the others already had a quorum. In `GateTest` the catalog then became unusable. Such a copy now
   [counts as damaged](catalog.md#a-copy-with-a-hole).
-
-## Details as of release 0.3
-
-### A load
-
-Small loads [commit together](group-commit.md#details-as-of-release-03). Any other takes these steps:
-
-1. The gateway parses a `COPY` on its spare cores, and sorts the rows into runs in nameless temporary files. It needs about as much free disk
-   as one replica of the load, and all its loads share an eighth of its heap.
-2. The controller may split and move tiles to make room.
-3. Each replica is sent one segment for all its tiles, and syncs it. Enough other workers are probed to show that every tile is in reach.
-   If queries are joining the table, a replica [indexes a small segment](sides-and-late-loads.md#late-loads) before it answers, for up to 250 ms.
-4. Once two replicas of every touched tile have synced, one catalog transaction commits the load. Replicas that synced in an earlier statement, or
-   in a round that took over a second, count only if they answer again. `system.append` asks the same of the rows that it hands over.
-
-| SQLSTATE | when | loaded? |
-|---|---|---|
-| 58000 | some tile has no reachable, up-to-date replica, or a touched one cannot get two | no |
-| 53100 | the gateway's disk is full, or a full worker stands in the way of two replicas | no |
-| XX001 | the gateway's disk damaged the sorted runs | no |
-| 40001 | it [conflicts](../docs/transactions.md#conflicts) with another transaction, such as one that dropped the table, or changed the same row | no |
-| 23G01 | its [label](../docs/transactions.md#loading-exactly-once) has committed | by an earlier attempt |
-| 55000 | the connection has had an error or a rollback under its label, or a [producer's number](../docs/transactions.md#exactly-once-for-a-stream) is out of turn | no |
-| 53400 | the [catalog](../docs/operations.md#the-catalogs-size) or the [room for labels](../docs/transactions.md#loading-exactly-once) is full | no |
-| 08007 | the catalog was lost during the commit | ask `system.loads`, or retry under the label |
-
-A cluster of a single worker acknowledges after that one has synced. When a second joins, it is a replica at once, and loads need both.
-Large loads that ran side by side into one
-table are merged into one segment on each worker, and the last of them wait for that before they answer: for at most as long
-as they took, and a minute. They are saved and visible meanwhile.
-
-Before a merged segment takes the place of its sources, the worker builds its join indexes with the largest tables of shapes.
-A segment of up to four million points takes them over from its sources. [Warming up](warm-up.md#details-as-of-release-03) says when the others are built, and how they are stored.

@@ -27,15 +27,3 @@ They can go when there are table locks, and when that table can be written.
 
 **A fault test that leaned on the old rule.** `deleted-rows-wedge-a-worker` lets a count time out in a block with writes, and its driver then sends `COMMIT`. That now fails, so the case
 cannot tell whenever the count is slow. Exempting cancels would mend it, but QGIS cancels reads inside its transaction. `faults/timeout-among-deleted-rows` has the same rows, timeout and demands, and ends the failed block with `ROLLBACK`.
-
-## Details as of release 0.3
-
-### Savepoints
-
-`SAVEPOINT`, `RELEASE` and `ROLLBACK TO` work in a block, for rows, definitions, users and settings. They differ from PostgreSQL's in these ways:
-
-- If another transaction commits the same key first, the duplicate is found only at the commit, which no savepoint can save.
-- An error or `ROLLBACK TO` closes the protocol's open portals, such as that of JDBC's `setFetchSize`. Earlier cursors of `DECLARE` stay, but fail after a cancel or timeout.
-- A savepoint makes a part of its own for every 256 KiB of rows, and after 32 MiB (some 100,000 short rows sent one by one) for every write. A transaction makes 256 for that.
-  A later savepoint may be unable to take back rows added to, or a `TRUNCATE` or `DROP` of, a table written before it. Nor can one be gone back to that has had 500 open ones before it and 500 after it.
-  Then `ROLLBACK TO` **ends the connection** with 40000, since drivers would swallow a mere error, and nothing is stored. At most 100,000 can be open.

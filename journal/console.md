@@ -46,11 +46,3 @@ shared machine), so the example is written that way.
 **What failed.** The editor at first took no typing, because a key handler returned `false`. Screenshots
 looked fine; the browser test, which presses real keys, found it. Density was first sent as points and drawn as squares of four pixels. Between
 whole zoom levels that showed as a grid of gaps; the cells are polygons now.
-
-## Details as of release 0.3
-
-### Tables
-
-A ticked table is drawn as vector tiles, each a query named `console map`. Where a map tile has more
-than 4,000 points or 20,000 shapes, the workers count them on a grid and the map shows density, with
-its colours stretched over the cells in view. Nothing is cached, so a view of a whole table scans it.

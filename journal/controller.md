@@ -62,9 +62,7 @@ answers were the same.
 now also keeps to a rate, 32 MiB a second unless `system.throttle` says otherwise. The fetcher paces itself, and the stream's flow control slows
 the source. That default is reasoned, not tuned. Repairs, catching up and making room for a load are not slowed, since something is at risk or waiting.
 
-## Details as of release 0.3
-
-### Measured
+## Faults, measured for release 0.3
 
 Through psql, on three coordinators and nine worker processes with Atlas at scale 0.001 (438 MiB), on a machine
 that was shared and heavily overloaded. Each was run once, unless two figures are given. Through the first five

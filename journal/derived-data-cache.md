@@ -48,18 +48,6 @@ things and be handed around, which static soft maps never did.
 text dictionaries, whose identity operators rely on; and 12 bytes for each block of an index, built or not. Values of a segment
 that has gone stay until they are evicted or collected. Indexes go with it.
 
-## Details as of release 0.3
+## What Atlas needs
 
-### Memory
-
-A worker reads segments through a [buffer pool](buffer-pool.md) outside its heap. Each block of 64 KiB is checked
-as it comes in, and only that copy is read. The pool fills on demand, up to the size of the heap, or half of what the
-JVM leaves of the worker's share of its machine or container if that is less, but to at least 16 MiB. The kernel's cache is its
-second level.
-
-What a worker derives from segments shares one [cache](derived-data-cache.md) of three eighths of the heap. Join indexes may take 22.5% of the heap;
-beyond 17.5%, large blocks go to nameless files in `spill/`, up to eight times the heap. Prepared shapes, whole giants, postings and rollups have the rest, and give way to queries that need the heap.
-A worker makes [postings](worker-under-peak.md#postings-in-place-of-ordered-copies) of a column once 4 to 11 joins have filtered by a narrow range of it. They take
-2 bytes a row, up to 10 more if its values seldom repeat, and a copy of the filter's other columns. Likewise, a grouped join that has run 3 to 6 times with different filters of its points gets
-a [rollup](rollups.md) of a few megabytes at most for each 2 million rows, which then answers it without a scan. Atlas's queries derive about 125 MB from each production share that they read, and a worker that reads three should have a heap of 2 GiB.
-Outside that budget are text dictionaries, about 0.7 bytes for each row of a table that is joined, and at most two bits for each row of one with deleted rows. Each segment is an open file.
+In release 0.3, Atlas's queries derived about 125 MB from each production share that they read. Postings took 2 bytes a row, and up to 10 more if the values seldom repeated. Text dictionaries, which are outside the budget, took about 0.7 bytes for each row of a joined table.

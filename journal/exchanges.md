@@ -1,6 +1,6 @@
 # Exchanges chosen from what was written
 
-[How they work](exchanges.md#details-as-of-release-03) is in the docs. All figures here are from one busy machine; none is from 400.
+[The architecture](../docs/architecture.md#exchanges) says how they work. All figures here are from one busy machine; none is from 400.
 
 ## The problem
 
@@ -45,50 +45,12 @@ The Atlas mix (scale 0.00025, 4 workers, both builds at once on the same cores) 
   Now the time for which the worker has been suspect counts, and three such queries took 8 to 9 s. The rest is not explained. A killed worker cost nothing that showed.
 - Of six planted bugs, the random plans missed the one that splits a hot key on the wrong side. A test with a hot key on each side of each kind of join was added.
 
-## Details as of release 0.3
+## What still grew in release 0.3
 
-### Exchanges
+[The scaling law](scaling-law.md) has what became of these.
 
-Rows move between nodes only where an operator needs them together. The plan says what is allowed, and the gateway chooses the
-way while the query runs: the source runs first, once, and each task reports how much it made. A task with few rows sends them
-with its report, so a small grouping, sort or join side takes one round trip. Any other keeps them in a *shuffle file* on its own disk.
-
-| what needs the rows | if they are few | otherwise |
-|---|---|---|
-| a grouping, a window's partitions, a set operation | the gateway takes them | by hash, one partition for each worker |
-| a sort without a limit | the gateway sorts | by ranges, with bounds from a sample; the gateway concatenates |
-| an equi-join | a small side is broadcast, unless its unmatched rows are wanted | both sides by hash |
-| a top N, an aggregate without keys | the gateway merges | a tree of merges, eight at a time, while that shrinks them |
-
-- **Two levels.** If each reader would pull more than 32 streams, of under 1 MiB on average, the workers form a square. Each merges one band of
-  partitions from its row, and a reader pulls from one column. Among 400 that is 40 streams for each. Empty partitions are never asked for.
-- **Hot keys.** A grouping's hot key is one state from each task. A join's partition of over 8 MiB, and half as much again as the mean,
-  is divided among several tasks, each of which reads the other side's whole partition.
-- **Broadcasts** of over 256 KiB go by reference. Each worker fetches one once, from its parent in a tree in which a node has four children.
-  An equi-join's goes in pieces of about 4 MiB, so a worker can spill it.
-- **A side that cannot be partitioned**, since it is sorted, limited or generated at the gateway, or depends on chance, is broadcast. If it is more than a third of the query's
-  memory there, the equi-join runs at the gateway, which takes both sides and spills them.
-- **Failures.** A shuffle file is only a memo. If its worker is dead or silent, a replica makes it again from the same snapshot, and each read
-  counts through exactly one attempt. So only rows that are the same each time are partitioned.
-
-`SET geoquilt.gather_rows` (262,144) is what "few" means. Lower values scale all these limits down, which changes no answer; tests use that.
-
-### Reading a query's stages
-
-`EXPLAIN ANALYZE` ends with two lines for each stage: its rows, tasks and bytes, and then the nodes that used most of each thing.
-
-    Stage 1, right side of a join: 20000 rows, 16 tasks, 737576 bytes sent, 0 bytes written
-      Most CPU: 3 ms on worker-13; bytes: 737576 on coordinator-1-gateway; memory: 122584 bytes on worker-8
-
-A stage with spatial joins has a third, such as `Rows joined by join index: 185859; pre-aggregation: 5000000`: the probes that each strategy served, over all its
-joins. Pre-aggregated points are counted again through those that stand for them, and under `rollup` if their totals were already kept. `tree search` is the general way, and the slowest.
-
-Memory is the query's peak on that node while the stage had tasks there. The gateway's own CPU and memory are in `system.queries`.
-
-### What still grows with the cluster
-
-With each worker's share fixed, a query's memory and bytes at any one node should not grow with the cluster. **That does not hold yet.**
-`ScalingLawTest` asks 78 questions on 8 workers and on 32. In 19 to 28 of them, over three runs, a counter grew by more than half, beyond an allowance
+With each worker's share fixed, a query's memory and bytes at any one node should not grow with the cluster. That did not hold.
+`ScalingLawTest` asked 78 questions on 8 workers and on 32. In 19 to 28 of them, over three runs, a counter grew by more than half, beyond an allowance
 of 256 KiB of traffic or 1 MiB of memory. [From 50 machines to 400](scale-of-earlier-releases.md#fieldwork-on-400-machines), 5 of Fieldwork's 17 obeyed. The known causes:
 
 - Beyond 64 workers, the gateway takes a grouping of up to 4,096 rows a worker, so that small groupings keep their one round trip.
@@ -96,8 +58,8 @@ of 256 KiB of traffic or 1 MiB of memory. [From 50 machines to 400](scale-of-ear
 - Rows that depend on chance, such as `random()` or a `LIMIT` among ties, are gathered or broadcast whatever their size.
   So is a join's side that is sorted or generated, and the right side of a join that has neither an equality nor a spatial condition.
 - A hot key goes to one task if it is on the right of a left, semi or anti join, on the left of a right join, or in a full join.
-- [Some writes](parallel-writes.md#details-as-of-release-03) pass through the gateway, and the others send it a receipt from each task.
-- One group's state, such as all its distinct values, ends on one worker, unless the [group is divided](large-groups.md#details-as-of-release-03).
+- [Some writes](parallel-writes.md) pass through the gateway, and the others send it a receipt from each task.
+- One group's state, such as all its distinct values, ends on one worker, unless the [group is divided](large-groups.md).
 - In a spatial exchange, a worker trades page lists and border pages with each neighbour. That grew 2.6 to 3 times from 8 to 32 workers, to 1 MB; it should
   end with the number of neighbours, but was not measured beyond. Each task's plan also has a few boxes and the key ranges of every file.
 - A function of a giant is computed whole, on one worker. The result goes whole to every worker that it reaches if the query returns it or computes with it after the join, if it is a

@@ -38,21 +38,6 @@ So `LowMemoryKiller` takes it back on demand. The asker does not wait for the vi
 Network buffers could grow as large as the heap, beside it and the buffer pool, which together is more than the machine. They now have a [share](../docs/administration.md#memory). Reaching the JVM's cap
 would break a connection that all queries use, so `NetworkBuffers` sheds load well below it.
 
-## Details as of release 0.3
-
-### Time
-
-- On a worker, a query is *short* until it has used eight times the CPU of a usual one. Short queries go first, and those that read little of the map pass the rest.
-  Long ones together get a quarter of the time, in equal parts for each user.
-- A gateway admits a limited number of queries at once, and counts those that read little apart. A free place goes to the user with the fewest running queries, and a user with none never waits.
-  Waiting queries show as `queued`, and their timeouts count.
-- A query that would be queued for over 80 s fails with 53000. That happens at once, or after the 10 s that it takes to learn a new queue's pace.
+## Measured for release 0.3
 
 `./geoquilt bench isolation abuse` times a short join beside up to 400 connections of costly queries. It waited under a second beside most kinds, but 2 to 4 s beside queries that fill a worker's heap ([runs](isolation-runs.md)).
-
-### Stopping
-
-A cancel, a timeout or a lost client stops a query even in the middle of a geometry function. If a task cannot be stopped, others run beside it, and after five seconds its worker is not `/ready`.
-
-A task on which two workers have died in turn is kept out of the process of a tile's last replica. The query waits 30 s for another replica, and then runs in a *sandbox*:
-a child process with an eighth of the worker's heap, and at least 128 MiB. Leave that much memory to spare, and set `OOMPolicy=continue` in systemd. If the sandbox dies too, or five workers do, the query fails with 53000.

@@ -131,77 +131,19 @@ The engine's authors wrote these patches, and they were applied unread: `git app
 
 That episode was added after the miss, and is in `faults/short`.
 
-In every other load of the check, the [workers write the rows](parallel-writes.md#details-as-of-release-03), however few. With `skip-shared-spool`, the episodes
+In every other load of the check, the [workers write the rows](parallel-writes.md), however few. With `skip-shared-spool`, the episodes
 `worker_stops` and `storm` gave 439 wrong answers of 545. `worker_is_killed` alone missed it. The simulation catches `ignore-lost-spool`.
 
 `halo-drops-fragments` was planted by its author. With 6 workers and `worker_stops`, `worker_joins` and `storm`, it gave 1 wrong answer of 468;
 138 queries without any fault did not show it.
 
-The simulation has no queries. For the [exchanges](exchanges.md#details-as-of-release-03), `ExchangesTest` runs random plans while shuffle files are lost and tasks move,
+The simulation has no queries. For the [exchanges](exchanges.md), `ExchangesTest` runs random plans while shuffle files are lost and tasks move,
 and `faults/planted/tests.sh exchanges` plants one bug of each kind for it and `RandomSqlTest`. The check asks five queries that force them, and six more for the spatial exchanges.
 With `every-piece-reports`, one `worker_stops` episode gave 5 wrong answers. `RandomJoinsTest` forces those exchanges too, and loses their files.
 
-## Details as of release 0.3
+## The workload in release 0.3
 
-### The promises
-
-| promise | mechanism | what the check demands |
-|---|---|---|
-| **Loads** | | |
-| An acknowledged load survives any single crash, and a power loss of everything | two of three replicas of every touched tile sync, then one catalog transaction commits | it is in `system.loads` at the end, and in every later answer |
-| With one replica reachable, a load is not acknowledged | the same | with two of a tile's replicas dead, a load into it fails with 58000 |
-| An unacknowledged load is whole or absent, be it an append, a delete, an update, a replacement or an `ALTER TABLE` | parts are immutable, and visible only through that one transaction | answers match only whole loads; one that was refused, rolled back, cut off or had a bad row is never seen |
-| A label loads once, can be asked about, and names one transaction | the commit records the label, which is a unique key | clients hang up before the acknowledgement, ask, and send again, even after success. At most one attempt succeeds, the others get 23G01, and no row doubles. Only a load that is stored clears its session's label |
-| Under a label that has committed, every write fails and changes nothing | the label is checked at the first write, and again in the commit | a second use by `COPY`, in a block, beside the first or by `system.append` gets 23G01. `./geoquilt load` exits with 1, unless its user, files and table are the same |
-| A load from many writers is one load | they fill a staging table, and one catalog write hands it over | shares and `system.append` are sent again under their labels; no answer has part of one, one that was given up, or a reservation's sample |
-| `./geoquilt load` is one load, from any number of machines | the same, under one label | its exit code tells the truth; commands are killed, and run again |
-| A write that the workers do is one load, with the same promises | the same commit; a lost spool is made again | a join is saved, copied, updated into other tiles and deleted from, each step under a label until it is acknowledged. After every attempt the table is as before the step or after it. No step fails while one worker is away |
-| Appends never conflict; keys and serial numbers are unique | checked by each statement, and at the commit | an append gets 40001 only beside an `ALTER TABLE`; of two clients that insert one key at once, one succeeds |
-| A duplicate key fails its own statement, and `ROLLBACK TO` undoes exactly what followed its savepoint | keys are checked against stored rows and the transaction's own | a transaction meets a duplicate under a savepoint, goes back and commits. Just the rows outside the undone statements are stored |
-| No change is lost to a concurrent one | the second waits for a row lock, or else fails at its commit | a counter that two clients update at once stays right; so does a table that `ALTER TABLE` copies while others write to it. Blocks that lock rows in one order get 40001 only where [a lock can be lost](../docs/transactions.md#conflicts) |
-| A column that is added under a feed has its default in every row | no row is copied; workers fill it in when they read or merge older rows | columns are added throughout, and no query finds a row with another value |
-| Changes of different rows never conflict | the commit looks for rows that both have deleted | three clients at once move amounts between rows. Every snapshot has each key once, with the balance that its transfers give. 40001 needs a stored rival that shares a row |
-| A sequence gives no number twice, and never goes back by itself | a number is given only after the catalog has stored that it is taken | three clients at once draw at any gateways, by queries, by defaults, on the workers and in writes that they undo. A later draw gets greater numbers |
-| **Queries** | | |
-| A query reads one snapshot, and equals the reference join | it pins one catalog version; exactly one complete attempt is used for every key | each answer equals the reference after some prefix of the commits: in SQL, in the console, through a view, or stored by `REFRESH` |
-| A transaction or cursor keeps its snapshot | nothing that a pin needs is cleaned up | the same prefix, after waiting up to 12 s |
-| A cursor gives each row once, though its tasks end and start again | [delivered rows are left out](streaming.md#details-as-of-release-03) | 10 MB of a join, with equal rows, are fetched with pauses of up to 8 s; they add up to the reference, and sorted ones are in order |
-| The shards of a shared snapshot have each row once | [each session pins that version](../docs/files.md#many-files-from-one-snapshot) | two to five sessions at any gateways read after the exporter has ended; together they equal the reference |
-| No way of moving or dividing rows changes an answer | [exchanges](exchanges.md#details-as-of-release-03), halos and [divided groups](large-groups.md#details-as-of-release-03) | eleven queries force them. With `--fieldwork`, so do the benchmark's questions and random ones, whose answers are PostGIS's |
-| A query that is not admitted waits, and is answered | [admission](fairness.md#details-as-of-release-03) | 300 come at once to one gateway, and a worker stops; none fails |
-| A query sees every load acknowledged before it began | each pin asks the catalog's leader how far it has got, and a majority whether it still leads; failing that, it writes. So a gateway that is cut off cannot pin | that prefix holds those loads, and all that any earlier query saw |
-| Rebalancing never changes an answer | a move copies, catches up, flips the catalog, and deletes later | workers are drained, undrained, added and rebalanced throughout |
-| A query outlives any one worker | tasks are stateless, and run again on another replica | no query fails while one worker is dead, paused or isolated, nor one that exchanges rows between workers or is spilling |
-| A sick worker costs no more than a dead one, at any size of cluster | see [operations](../docs/failures.md#when-something-fails) | while it spills, its disk hangs, fills or turns read-only, or its descriptors run out, for good or for seconds: no query fails, and no load gets 53100. With `--timed`, no query takes 5 s more than the slowest beside a killed worker |
-| A damaged scratch file is never believed | checksums | bits flip in the nameless files of merges, spills, exchanges, loads and results: no answer and no stored row is wrong. If it is one worker's, no query fails |
-| A stored join index or a warm-up never changes an answer | an index's file is named by the contents of its segments, and has checksums | with `--atlas`, answers stay right after restarts, also on damaged disks |
-| Tables may be larger than memory | the buffer pool | with `--large`, all of this holds while workers evict and read again |
-| With no reachable, up-to-date replica, a query fails and every load is refused | missing is never empty | with all of a tile's replicas dead, both get 58000, and the query's error names a tile |
-| Errors are explicit | | only 58000, 53100, 57P01, a lost connection, for a write 08007, under a used label 23G01, and beside a damaged scratch file XX001; never XX000, and never silence. The check does not reach the limits that give 53000 ([a query that kills whatever runs it](fairness.md#details-as-of-release-03), or a worker that stays full) or 53400 (a catalog that is too large) |
-| What Geoquilt lacks is refused, and never ignored. Schemas, upserts and [temporary tables that hide lasting ones](namespace.md#details-as-of-release-03) work as in PostgreSQL | 0A000 or 42883; see [SQL](../docs/sql.md) | nothing; the test suite covers it |
-| **Recovery** | | |
-| The cluster serves without any one node, and heals | three replicas, three coordinators, repair | a query and a load succeed during the fault; afterwards every gateway serves, and every tile has three healthy replicas |
-| A coordinator and its gateway fail apart | they are two processes | one of them is killed or paused; the others serve, and both return |
-| A dead link does not stop repair | calls go through a third worker | while one worker is cut from the controller alone, `system.rebalance()` returns and every tile gets three healthy replicas |
-| An empty, old or damaged disk is never believed | checksums; missing is never empty; a coordinator votes only once it is known to be current | answers stay right, and the node returns with no help but a restart; also at a cold start where one of a commit's two logs is cut short, has a hole or is gone |
-| Another cluster's disk is never believed | every segment names its cluster; coordinators [compare their histories](../docs/failures.md#copies-from-different-histories) before they vote | a worker starts on the directory of an earlier cluster with the same names, on its segments alone, or with some of them among its own: it stops or serves, and no query fails or is wrong |
-| A sick worker says so, is repaired around, and comes back | | `/ready` gives 503 and `system.workers` shows it as `down`, with its sickness; then no tile is left on it; once it is well, it holds tiles again |
-| A directory of any earlier release opens with the same rows, answers, labels and users | a migration that can be killed at any moment | with `--upgrade-from`, the earlier release is killed under load, and so are the first starts of this one; earlier loads are sent again, also one that was left half done |
-| `--force-recover` loses only what the missing coordinator alone held | the others vote without it; the rows that any copy of the catalog names are kept | where it held nothing alone, nothing is lost |
-| A catalog that went back is not believed | every node remembers the version that it has seen | with old or empty disks in all coordinators, another gateway gives no old answer; with their own again, nothing is lost |
-| After a tile is gone for good, an administrator can go on | `DROP` needs no replica | 58000 until the tables are dropped; then loads and queries work |
-| Dropped tables and aborted loads give their space back | what no snapshot, no history and no [coordinator's copy](../docs/failures.md#forcing-a-recovery) needs is deleted | when all tables are dropped, after all the faults, no worker keeps a segment: once with a history of 10 s, and once with none |
-| In a rolling restart, nothing on another gateway fails | a node that is told to stop finishes what it has; `settle` says when the next may go | no query or load fails, nor one whose snapshot was taken while the last worker was away |
-| A backup is one snapshot, with every load acknowledged before it | it is read in one transaction; its manifest is written last | taken under faults and restored into a cluster of two workers, it answers every query as the reference does, and its users have the rights that they then had |
-| **History** | | |
-| An earlier version reads as it did, under today's rights | rows carry their versions; [history](../docs/history.md) is moved and repaired with them | two tables are updated, truncated, altered, dropped and restored. Each version gives the rows that a client saw at the time, less those that a policy hides |
-| History lasts a day, and a named snapshot until it is released | only the controller lets versions expire | a version gets 72000 only after a disk was full or a clock jumped, and a name never does |
-| **Rights** | | |
-| An acknowledged grant or policy holds, and a committed change has its audit record | they are committed with the tables, by one write | every later statement at any gateway, and a restored backup, goes by the new [rights](../docs/privileges.md). The backup has the records too |
-| Nobody does what their role does not allow | users are in the catalog | after an acknowledged `REVOKE`, `DROP USER`, `NOLOGIN` or new password, no gateway answers or commits for that user, even in an open transaction or with a console's token |
-| An acknowledged change of users is kept | the same | at the end, every user can do just what they were last given |
-
-### The check
+[The check's page](../faults/blackbox/README.md) says what it demands for each promise.
 
 Three coordinators, a gateway and six to eight workers hold about 1,200 tiles and 25,000 rows: skewed
 points, some on boundaries, on tile edges and on one hot coordinate; polygons; and giants of 1,100 to
@@ -232,12 +174,6 @@ days, and empty, old, full and damaged disks, the last also under a running node
 Verdicts on answers and loads depend only on the order of events. Those on progress allow 180 s. Delays are only
 reported, unless `--timed` is given, which wants a quiet machine. The
 seed fixes the data and the random choices, but not the interleaving, so a failure may not recur.
-
-### Planted bugs
-
-The patches in `faults/planted` each put one bug into the engine, to show that a check can find it. Apply one with `git apply faults/planted/NAME.patch`,
-and `faults/short` must fail. `faults/planted/simulation.sh` does the same for the seeded simulation of commits and repairs, and `faults/planted/tests.sh exchanges`
-for the random tests of the [exchanges](exchanges.md#details-as-of-release-03). The journal has [every run](fault-check-runs.md), with what the failed ones found.
 
 ## With stricter judges
 

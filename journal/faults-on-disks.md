@@ -77,32 +77,3 @@ the workload, and each figure is one fault, or the worse of two. A killed worker
 | is full | 3.6, 3.0 | 0.3, 0.4 | 8.8, 7.7 | 3.4, 3.9 | 3.0, 2.6 |
 | is read-only | 3.4, 3.8 | 0.3, 0.6 | 9.6, 7.6 | 5.2, 3.2 | 4.8, 6.2 |
 | has no descriptors | 4.4, 4.5 | 0.3, 0.4 | 9.5, 8.0 | 4.8, 5.5 | 3.2, 2.8 |
-
-## Details as of release 0.3
-
-### A worker's directory
-
-`segments/` holds all its rows.
-
-| file | what it is |
-|---|---|
-| `PART-RANDOM.segment` | one part's rows in some key ranges; synced before it got this name, and never changed. A part that the worker merged itself has a number of 19 digits |
-| `STORAGE-CLUSTER.layers` | the *manifest* of one table: which segments have which keys and versions. It has its content twice, and the scrub rewrites it if either copy is damaged |
-| `RANDOM.wal` | a file of the [log](group-commit.md#details-as-of-release-03), with the segments of recent small loads |
-| `PART-RANDOM.partial` | one that is being written; deleted at the next start |
-| `PART.corrupt`, `PART-RANDOM.corrupt` | one that failed a checksum or a read; deleted only when its rows have a sound copy here or all their replicas, or are discarded |
-| `PART-RANDOM.stray` | one that [may not be of that part](../docs/failures.md#a-worker); never deleted |
-
-A damaged or deleted file makes its rows *missing* on that worker. Queries use another replica, and
-the controller copies the rows back. A scrub reads every block at 16 MiB a second, over and over.
-
-If no worker has a sound copy, the corrupt files are salvaged. One whose read errors have passed comes back whole, and so does one whose bad blocks
-a peer's equal file has unharmed. Otherwise each value of a bad block is taken from any other file that has it in a good one, however that file was merged. Failing that, the key ranges that need no lost value are kept, and repair puts the replicas' ranges together.
-A file whose footer is bad has no checksums, and gives its blocks only to an equal file.
-So after 58000, look for `.corrupt` files and mend the disks before giving a table up.
-
-What is spilled, by a load, a merge, a query or a join index, goes to nameless [scratch files](scratch-files.md), whose
-checksums stay in memory. Damage on a worker is computed again, or by another replica. On a gateway the statement fails with XX001.
-
-`abandoned/`, beside `segments/`, appears only if a worker gave up rows that may have no other copy: the changes that a forced recovery dropped, or the segments
-of a manifest that could not be read. It holds hard links, and no node reads it. Delete it when you no longer want those rows.

@@ -49,12 +49,3 @@ But the first death has no consequence, so it now counts for every task that had
 
 An unchanged block costs 10 bytes, and each changed constant about 20 more. A table that a feed changes is resent from the first place where its length differs.
 A worker still decodes each task's plan; a table is decoded once for each version. This saves bytes and packets. Its gain in CPU was not measured alone.
-
-## Details as of release 0.3
-
-### Connections
-
-A node keeps one connection to each peer that it calls, and hangs up after a minute without calls. The tasks, answers and cancels of all queries share it as *frames* of up to 64 KiB.
-A frame waits for no timer. Each call may have 512 KiB in flight, so an unread cursor holds up no other query.
-A table's description or a plan crosses a connection once; later tasks carry only its name and the bytes that have changed.
-A caller gives a connection up after 15 s of silence.

@@ -4,7 +4,7 @@ The committer is now elected, and its timers and fallback are gone; see [one com
 
 **Problem.** Every load had a commit of its own: a lease, a file and two syncs on each worker, a probe, and a race for the catalog's head.
 [Alone](peak.md#the-bottlenecks-of-7bf014e2), a load of 100 rows cost 11 ms on each worker, 52 at the gateways and 42 at the coordinators. Together they cost more, since all but one lose each race.
-With a primary key, each loser also ran a query again. [The manual](group-commit.md#details-as-of-release-03) says what was built.
+With a primary key, each loser also ran a query again. The Javadoc of `EpochCommitter` says what was built.
 
 ## Figures
 
@@ -103,30 +103,3 @@ The first suspect is the grace for third replicas (30 ms, and half the quorum's 
 
 Seven minutes of the full feed on three workers, beside one query a second, left 21 to 27 files on a worker. The live heaps of the gateway and the coordinator stayed at about 80 and 57 MiB.
 The p99 of loads was 6.7 s in the first minute, with cold JVMs and a build on the same cores, 0.29 and 0.62 s in the next two, and 0.14 to 0.20 s in the last four.
-
-## Details as of release 0.3
-
-### How an epoch commits
-
-1. A gateway keeps a small load's rows in memory, and sends them at the commit to the *committer*: of the gateways that are up, the first by the length of its name, and then by the name.
-2. The committer checks each load against the others and against all commits since its snapshot: by definition, label, deleted row and key.
-   It remembers the rows and keys of its own epochs, so that takes no query. If another commit has changed the table, the load's gateway checks by a query and sends it again.
-3. The rows become one part for each table, and the deletions another. Each worker gets one call, appends its share to its log with one sync, and serves it from memory.
-   The answers also show that every tile is in reach.
-4. When two replicas of every touched tile have synced, one catalog transaction commits all the loads.
-   Up to three epochs [wait for their workers at once](overlapping-epochs.md).
-
-| what goes wrong | what happens |
-|---|---|
-| a load has a duplicate key, a conflict or a used label | it fails alone |
-| an epoch finds no quorum within 1 to 2.5 s | each of its loads commits, or fails, by itself |
-| the committer dies, or is silent for 3 s | the sender fences it off in the catalog, and reads there whether the load has committed. If not, it commits the load itself. The client only waits |
-| the sender cannot reach the catalog either | 08007, as for any load |
-
-Other gateways list a small load as `running` only once it has been open for a second or two.
-The journal has the [options and figures](group-commit.md).
-
-### The worker's log
-
-The log is the files `segments/*.wal`, of up to about 4 MiB each; `LogFormat` has their grammar. A file is deleted when all its records have been merged into synced segments.
-After a crash, the worker replays every whole record. A torn or damaged record is left out, so its rows are *missing* there and are copied from another replica.

@@ -67,7 +67,7 @@ Milliseconds until 32 workers spend no more CPU, polled every 25; the target is 
 | nearest neighbours | 51 | 74 | 85 |
 | all pairs | 32 | 28 | 24 |
 
-A query also [stops inside any function](fairness.md#details-as-of-release-03).
+A query also [stops inside any function](fairness.md).
 
 ## Hostile queries
 

@@ -63,39 +63,13 @@ So a snapshot that exists keeps them, and the dump of one that is named later le
 
 ## Measured
 
-The figures are in [the manual](history.md#details-as-of-release-03). Each was taken once, on a machine with a load of 70 to 340. The scans ran in four turns of 15: 23.4, 21.8, 21.5 and 20.8 ms beside archives, and 22.7, 22.2, 20.8 and 20.8 ms on a fresh copy.
+The figures are [below](#what-it-cost-in-release-03). Each was taken once, on a machine with a load of 70 to 340. The scans ran in four turns of 15: 23.4, 21.8, 21.5 and 20.8 ms beside archives, and 22.7, 22.2, 20.8 and 20.8 ms on a fresh copy.
 The first turn in the past took 243 ms a scan, most likely to match half a million tombstones. `forget_history` gave the archives' 27 MB back within 10 s.
 
 Under the feed the coordinator's live heap grew by 1.8 MB in the first minute, and by 0.8 MB in the second. That includes the bounded records of loads. The feed was not run without history, so history's share of it is calculated, and not measured.
 Peak deletes far less than a tenth of its rows in a day, so its dead rows stay in their segments with or without history.
 
-## Details as of release 0.3
-
-### Today's rights
-
-The past is read with today's owners, grants, memberships and [policies](../docs/privileges.md). They follow a table through renames. Where they cannot say what a role may see, the query fails with 42501.
-
-| since that version | who may read what |
-|---|---|
-| a policy was added or changed | a row must pass today's policies with the values that it had then. Their subqueries read today's tables |
-| a row was updated, and is now hidden | it is hidden in the past too. Rows are matched by a key or a serial column or, without one, by all columns that the policies do not read |
-| a column that a policy reads was added or retyped, or one that matches rows was retyped | no role to which that policy applies |
-| a column was dropped | that column is for the table's owner. Others can still name the rest |
-| a table or view was dropped, or a view's query replaced | its owner. A new role with a dropped owner's name gets nothing |
-| a table moved to another schema | roles with `USAGE` on both schemas |
-| a function was replaced | today's body runs |
-| the tables under a view changed | roles from which the view hides nothing. Others only if it reads one table, and either that has only ever had appends, or the view has no filter and computes each value from one column |
-| a materialised view was refreshed | its owner, and roles that can read all of its tables |
-
-Administrators can read everything. A grant also covers the rows that have since been deleted or changed, and a policy judges them by the values that they had.
-So a row that was hidden later shows in the versions before that if it can no longer be matched: it was then deleted, its key changed, or it has no key and another column changed.
-After removing secrets in such a way, call `system.forget_history()`.
-
-### What it costs
-
-Appends cost nothing. A deleted or updated row keeps its room for one to two days, and a dropped table for a day.
-Workers move deleted rows into [archives](../docs/storage.md#layers-and-merges), which queries of the present do not read. Placement does not count history when it weighs tiles.
-A query of the past builds its own indexes on archives. Under a policy it also reads today's table, unless that has only had appends.
+## What it cost in release 0.3
 
 | measured on 3 workers with Atlas at scale 0.0075, on 4 cores of a busy machine | result |
 |---|---|

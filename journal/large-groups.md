@@ -1,7 +1,7 @@
 # Large groups
 
 **Problem.** In release 0.1 a hull, a percentile, a union, a window's partition and DBSCAN each brought all the rows of a group to one node.
-Six Fieldwork questions failed for memory on 10 or 400 machines. [What is done now](large-groups.md#details-as-of-release-03).
+Six Fieldwork questions failed for memory on 10 or 400 machines. The package `optimizer.holistic` has what is done now.
 
 **Plans, not operators.** Unions, DBSCAN and percentiles are rewritten into ordinary groupings, windows and joins over a few internal functions.
 So they spill, are exchanged and outlive a worker with no code of their own. Their grids follow from the shapes, never from the tiling, so no
@@ -43,33 +43,7 @@ Five of these questions gave the same answers after a worker was killed three se
 - A sort flattens the texts that a join repeats, and a spill wrote each. Writing them once took `gaps_between_visits` from 128 to 99 MiB spilled.
 - The random test's points lay on two workers, so no partitioned window was cut into ranges. It now asserts that each way is taken.
 
-## Details as of release 0.3
-
-### Large groups
-
-Some functions need all the rows of a group. Geoquilt keeps a small state in their place where there is one, and otherwise divides the group
-among the workers. The rewrites are in `optimizer.holistic`; those marked \* read their input more than once, and so wait for a large table.
-
-| what is asked | how |
-|---|---|
-| a percentile or mode of values that repeat | counts of the values |
-| \* a percentile of other numbers or times | one or two histograms find an interval, and only the values inside it are counted |
-| \* `count`, `sum` or `avg` of `DISTINCT` values, or the mode, of values that hardly repeat | a grouping by the values, which spills and is exchanged |
-| by group, `count(DISTINCT id)` of the shapes that points lie in, if that integer column is unique | each task counts the ids inside its region, and sends only those on its border |
-| the hull, box or bounding circle of an `ST_Collect` or `ST_Union` | only the hull's vertices are kept |
-| the centroid, area, length, perimeter or points of an `ST_Collect` | sums over the shapes, on a large table |
-| \* `ST_Union` | cell by cell, on ever coarser grids. A finished part of which only a measure is read is measured where it arises |
-| the top N of each group: a filter on a rank, `DISTINCT ON`, `LATERAL ... LIMIT` | each task keeps only its own top N |
-| \* `ST_ClusterDBSCAN` of points | cell by cell with a halo of twice the distance, then a union-find over the clusters that meet |
-| a window | by hash if that is even; otherwise by ranges of its order, each with a summary of the rows before and after it. A partition spills |
-| a subquery for each row of the table that stays in place | its group is complete where it arises, and is not exchanged |
-
-A table is large beyond `geoquilt.gather_rows` rows, or a 64th of that for shapes. `HolisticQueriesTest` lowers it, and compares random queries with PostGIS.
-
-A gateway finds out by itself [whether such a column is unique](counting-ids.md), once queries have sent enough of its values. That check runs in the background for the user who asked last,
-and shows in `system.queries`. Until the table next changes, `EXPLAIN` then shows `count_of_keys`.
-
-### What still grows with the cluster
+## What still grew in release 0.3
 
 - A result that is itself one large value: `array_agg`, `string_agg`, `ST_MakeLine`, a collection or union that is read whole.
 - A union's last step has the parts that lie along the coarsest grid's lines, and all that meet the box of a shape that crosses them. One giant can cover everything.

@@ -73,29 +73,3 @@ keys came from `CREATE UNIQUE INDEX`, so all become constraints.
 - **Left as it was:** statistics are in the version; `attnum` is a position, and not the column's id.
 - **Still linear in the catalog:** each commit with rows sends the list of all parts to the workers that it probes (`WriteSet.keptParts`); a commit that adds a definition sums all
   definitions for the quota; the system catalogs are built whole for each query that reads them.
-
-## Details as of release 0.3
-
-### Views
-
-A view is bound to its tables and their columns when it is made. It follows their renames and moves, does not see columns that are added later,
-and means the same under every search path. A name inside a literal, as in `'plots'::regclass`, is looked up each time the view is read.
-
-| change of what a view reads | outcome |
-|---|---|
-| drop of the table | 2BP01, unless with `CASCADE` |
-| drop or new type of a column that the view may use; drop of the primary key, if the view groups | 0A000 |
-| a rename, if the view writes a column as `schema.table.column`, or groups by a primary key and shows other columns | may be 0A000 |
-| a new or renamed column, if the view takes whole rows, as `row_to_json(t)` does | the rows show it; 0A000 if the view also has a `*` or uses that name |
-| new columns of a view beneath it, which its `*` would show | 0A000 |
-| any change by a transaction that runs beside the view's creation | the second to commit fails with 40001 |
-
-`system.definitions` gives a view's query with the names of today. A view cannot have its own columns renamed (0A000).
-
-### Temporary tables
-
-A session's temporary relations lie in a schema of its own, `pg_temp_N`, which it can also call `pg_temp`. They hide lasting relations of the same names.
-Other sessions cannot use them (0A000), and their catalogs do not list them. An administrator can drop one, by the name that an error gives.
-
-The schema is dropped when the session ends, or at `DISCARD ALL`. If its gateway dies, it is dropped when that starts again, or else after an hour.
-A session whose gateway was cut off from the catalog for so long loses it too. Its statements then fail (55000) until `DISCARD ALL`, so that none takes a lasting table for a temporary one.

@@ -40,24 +40,6 @@ but every session would have scanned the whole table. Workers that write the fil
 `save_a_join` with 10 million sightings for each of three workers (scale 0.0075; one core and 1 GiB each), first run, once, on a busy machine:
 31 s, of which the tasks took 8. Each worker used 24 to 27 s of CPU, and the gateway 1.0. Each replica assembles three shares, as in any larger cluster.
 
-## Details as of release 0.3
-
-### Rows that the workers write
-
-`CREATE TABLE AS`, `INSERT ... SELECT`, `UPDATE`, `DELETE`, `REFRESH` and an `ALTER TABLE` that changes rows pass through the gateway only if they
-prove to have few rows: at most `geoquilt.small_write_rows` (32,768), and no task far more than its share. Otherwise steps 1 and 3 [move to the workers](parallel-writes.md):
-
-- Each task checks its rows, sorts them into a *spool* on its own disk, and sends the gateway a receipt.
-- Each replica fetches its share of the spools whose receipts were used, and syncs it as one segment. The statement returns when two
-  replicas of every tile have. Until then a worker needs room for its spool, and twice for its segment.
-- If a spool is lost before that, the statement runs again on the same snapshot, without that worker. After three losses the rows take the gateway's way.
-
-The commit, its errors, keys and labels are the same. Serial numbers have no gaps, and `ORDER BY` is kept. One statement can add 2^30 rows on each worker.
-What still grows with the cluster is the gateway's receipts, each with a sample of 1,024 keys and shapes and the task's sketches.
-
-These still pass through the gateway: `COPY`, `RETURNING`, rows that arise there (as after a `LIMIT`), sorted rows that `random()` made, new serial
-numbers that a check or a generated column reads, and [rows that compute with `nextval`](sequences.md#details-as-of-release-03).
-
 ## On 400 machines
 
 `save_a_join` took over 90 s [there](four-hundred-machines.md#fieldwork). The one worker that was profiled was idle for the 19 s in which the controller made room for the rows.

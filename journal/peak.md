@@ -162,24 +162,3 @@ But both answers lacked exactly the rows of the first late load, and both came e
 
 At scale 0.0001 most late loads of burns have no row, so every snapshot seems to hold them. The judge took the last late load that it found as proof of all earlier ones,
 and so expected sightings that were loaded after the snapshot. An empty load now proves nothing. Each load with rows is still looked for in the snapshot itself.
-
-## Details as of release 0.3
-
-### Peak
-
-**Waits.** Requests are due at random moments, whether or not earlier ones are answered, and a wait counts from then. A request that fails, or is unanswered 5 s after
-the end, is a miss, and its wait is printed as `inf`. Every write has a label, and is sent again under it while its outcome is unknown. Each untimed step waits 90 s at most for the server.
-
-**Checks.** Nobody else may write to the tables during a run.
-
-- Up to `--verify` answers, 20 by default, are compared afterwards with answers that the client computes with JTS, each on the snapshot that its query read.
-  That takes about 4 µs of the client's CPU for each sighting in the Atlas, and memory for all burns and reserves; `--verify 0` leaves it out.
-- About twice a second, a probe starts on an acknowledgement, through another gateway, and looks for every write since the last probe. A census at the end looks for them all.
-  Each must be whole or absent, never doubled, and present once it is acknowledged.
-
-The command exits with 1 if a check fails or cannot be made. A missed target does not change the exit code. The last line begins with `PEAK` and has `name=value` fields,
-in which each p99 is that of the worst minute. A run goes on from what earlier runs left, and its `rows_before` equals the last run's `rows_after`, unless that run had `unresolved` writes.
-Corrections change Atlas's first rows, so run `bench check`, `audit` and `answers` before Peak.
-
-**On one machine,** `bench/peak` starts 12 workers in three zones, each with one core, 2 GiB of heap and scale 0.0025. It needs `psql`, Linux, about 30 GiB of disk, and up to 8 minutes on 32 cores.
-Workers get at most half of the cores; if they must share, the rates shrink in proportion.

@@ -74,18 +74,3 @@ the first try psql, pgbench, psycopg and pgJDBC's tables and columns worked. Wha
 - **QGIS** ignores the key that the user names for a table, and wants a primary key, `oid` or `ctid`.
   A `ctid` has 48 bits and our row id 62, so the row id answers to `oid`.
 - **SQLAlchemy** needed `json_build_object`, and `unnest` in step with `generate_subscripts`.
-
-## Details as of release 0.3
-
-### Time zones
-
-A session's `TimeZone` is UTC unless it is given at login (`PGTZ`; pgJDBC sends its JVM's), by `SET`, or by `ALTER ROLE`. It is a name
-of the time zone database or a fixed offset, and is followed as in PostgreSQL, except that:
-
-- A view or a rule is kept as text, so an instant that it names gets its author's offset written into it. If the same literal
-  is also used as text there, the definition is refused.
-- A generated column that depends on the zone, which PostgreSQL refuses, can be defined only in UTC, and is always computed there.
-- An `ALTER TABLE` that copies the rows checks them again, in its own session's zone.
-- At a fixed offset other than UTC's, `to_char` refuses `TZ`. Where the offset changes, a `RANGE` over instants refuses an interval of mixed signs.
-
-The commands `load`, `query`, `backup` and `restore` work in UTC on any machine. Without a locale, as under cron, they read their arguments as UTF-8. An argument that cannot be decoded, or has U+FFFD, is refused.

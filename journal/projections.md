@@ -53,27 +53,7 @@ Of the 8,499 SRIDs other than 4326, 8,111 are answered and agree; half of the re
   only the points far outside told them apart.
 - PostGIS's 900913 is 38 km from 3857 at 63° south. It is refused, with six other codes that PostGIS reads differently.
 
-## Details as of release 0.3
+## Distances to an edge, measured
 
-### Tolerances
-
-**What a distance on geography means.** Lengths, areas and distances between points follow the
-geodesics of WGS 84, and every distance is within a centimetre of PostGIS's. For a distance to an edge,
-Geoquilt does as PostGIS does, so that joins return the same rows: the edge is a great-circle arc, and
-the nearest place is chosen on a sphere. That is within a centimetre of the ellipsoid's own answer for
-edges up to 1 km and distances up to 400 m. **Beyond that, neither system is**: both are off by up to
-23 parts per million of the distance, by 64 cm in the middle of a 100 km edge, and by up to 0.7% when
-two places in different directions are almost equally near.
-[The journal](geography.md) has the measurements.
-
-**What `ST_Transform` answers.** It follows PROJ 9.1 as Debian ships it: each point takes the datum shift that PROJ
-would choose, and the only grids are Germany's, France's and New Zealand's. With more grids installed, such as
-NAD27's or Britain's, PostGIS is more accurate than either. Of PostGIS's 8,500 SRIDs, over 8,100 are answered. Refused (0A000):
-- rare methods (Winkel, Bonne, van der Grinten, orthographic, Goode and the like), other planets, and shifts that change with time;
-- Z in a system with a vertical datum, and a geocentric system together with another datum;
-- two datums, neither WGS 84, whose areas are apart, or of which one is ESRI's or worldwide, and a few more: go through 4326;
-- an SRID paired with a text, unless its datum is as good as WGS 84; well-known text; any parameter that would be ignored.
-
-`spatial_ref_sys.proj4text` is GDAL's string with at most one datum shift, and [often not PostGIS's](bugs/proj4text-lacks-the-datum.md). Either can be hundreds of metres off, so transform by the SRID.
-Far outside a system's area of use, a point may fail (22023) where PostGIS returns a meaningless one.
-[The journal](projections.md) has the measurements.
+A distance to an edge on geography is within a centimetre of the ellipsoid's own answer for edges up to 1 km and distances up to 400 m. Beyond that, Geoquilt and PostGIS are both off by up to
+23 parts per million of the distance, by 64 cm in the middle of a 100 km edge, and by up to 0.7% when two places in different directions are almost equally near. [Geography](geography.md) has the method.

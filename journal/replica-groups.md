@@ -105,7 +105,7 @@ under a fifth of its work, or if three hot shares do not fit. Take six shards if
 
 ## What was built
 
-Mirrors replaced halos in 22e3b3d1, whose parent has `ReplicaPlacer`. [The manual](replica-groups.md#details-as-of-release-03) has the rules. Four things differ from the design.
+Mirrors replaced halos in 22e3b3d1, whose parent has `ReplicaPlacer`. `MirrorGroups` and `FailureDomains` have the rules. Four things differ from the design.
 
 - **Spares, not groups of four or five.** On paper, a worker that leaves a group of four to fill a hole costs three shares: its own copy, its old shards, and the shrinking of its old region.
   So all regions are equal, and a worker that is left over stands in for mirrors of several groups. With a full share it would still cost exactly twice the lost weight. In a large cluster it
@@ -152,43 +152,7 @@ and each taker then copies a few shards.
 
 Mirrors and halos were not timed against each other on one build, by CPU for a query. Nor were the bytes that a repair writes on a cluster, or the waits during one. The rebuild's 64 MiB a second is half a gigabit link, and not a tuned figure.
 
-## Details as of release 0.3
-
-### Mirrors, regions and shards
-
-Workers form groups of three *mirrors*. Each group holds one compact *region* of the map, and any of its mirrors can answer for all of it.
-Gain and loss place the tiles, so that regions have equal work and cut few shapes. A region is divided into about twelve *shards*, which move whole.
-
-From 48 workers on, dense areas such as cities are cut into pieces of about a shard, and dealt among all regions. One large shape can cover a whole city and make its rows many times dearer,
-so no region should be all city. [The journal](dense-areas.md) has the rule and its figures.
-
-Workers that are left over are *spares*. A spare holds some shards in place of a mirror, and reads its share. Where more than a tenth of the workers are spares it holds as much
-as any worker, and elsewhere half as much. It is the first to take the place of a mirror that is lost.
-
-### Failure domains
-
-A failure domain is a value of `--host-label`. A tile has one replica in a domain, unless some workers would then hold 1.75 times the mean. In that case it may have two there, or three.
-
-| workers in each domain | domains of a tile, at least | the fullest worker over the mean, about |
-|---|--:|--:|
-| 4, 4, 4 | 3 | 1 |
-| 3, 3, 2 | 3 | 1.33 |
-| 2, 2, 1 | 3 | 1.67 |
-| 4, 4, 1 | 2 | 1 |
-| 8, 1 | 1 | 1 |
-
-`./geoquilt status` names each worker or label whose loss alone would cost data or stop loads.
-
-### When tiles are rebuilt
-
-| fault | what happens |
-|---|---|
-| one replica is down | It is awaited for 90 s (`--repair-after`). Then a spare takes its place, or the neighbouring groups share its shards. |
-| two replicas of a tile are down | After 2.5 s of silence, several workers give those shards a second replica at full speed, and loads go on. |
-| a zone is down: all workers of a domain that has several, and over a quarter of all | Nothing is rebuilt, except a tile on its last replica. The 90 s start when the first of them returns. `CALL system.rebalance()` or any drain gives the zone up. |
-| most workers are down | Tiles on their last replica wait until 20 s after half the workers are back, or for the 90 s. |
-
-### What a change copies
+## What a change copied in release 0.3
 
 These are counts of weight in the plans for a sample of Atlas, not bytes on a cluster. `ShardMovesTest` checks such counts on other data.
 
@@ -200,6 +164,13 @@ These are counts of weight in the plans for a sample of Atlas, not bytes on a cl
 | one more worker, which completes a group with two spares | up to 7 times its share |
 
 A changed cluster always has as many groups as a fresh one. Its regions are made of whole shards, so they cut 1.1 to 1.4 times as many shapes.
-If their borders would be 1.5 times a fresh layout's, or a region would have 1.1 times the mean work, all tiles are placed afresh.
 
-`./geoquilt bench placement` compares this placement with simpler ones. The journal has the [design and its rivals](replica-groups.md).
+The rule of `FailureDomains` gave these spreads:
+
+| workers in each domain | domains of a tile, at least | the fullest worker over the mean, about |
+|---|--:|--:|
+| 4, 4, 4 | 3 | 1 |
+| 3, 3, 2 | 3 | 1.33 |
+| 2, 2, 1 | 3 | 1.67 |
+| 4, 4, 1 | 2 | 1 |
+| 8, 1 | 1 | 1 |

@@ -86,43 +86,6 @@ Now a rollup under a policy leaves out the rows that `HiddenRows` has found, and
 | hidden rows left out, while the restarted cluster warmed up | 17.3 / 14.5, 12.1 / 18.6, 13.2 / 11.8, 10.6 / 12.1 | 0.83 to 1.54 |
 | the same, warm | 10.8 / 11.3, 10.1 / 11.4, 10.6 / 11.4 | 1.05 to 1.13 |
 
-## Details as of release 0.3
+## A policy's cost in release 0.3
 
-### Hiding places
-
-A policy applies before any join or function. So does every view of a table that its reader cannot read in full, with or without `security_barrier`. For such a reader:
-
-| | |
-|---|---|
-| errors | No expression fails on a hidden row. One that fails on a row of another table in a spatial join does so even if that row has no match. A duplicate key is reported without its values |
-| `EXPLAIN` | shows no plan |
-| the optimiser | uses neither the table's extent nor the statistics of a column with many distinct values |
-| the order of rows | If a view or a column privilege hides the column of places, the rows are first sorted into the order of their loading |
-| `geoquilt.result_shard` | gives all rows to the first shard |
-| `ctid`, `reltuples` | Under a policy the first is refused, and the second is -1 |
-| system tables | A reader whom any policy binds gets no rows of `system.tiles`, and no times, sizes or counts in `system.queries`, `workers` and `progress` |
-| the console | shows neither the table's size nor its extent, and draws only the visible rows |
-
-A policy or view that only filters one table keeps all the fast ways to join it. Hiding 1.1% of Atlas's sightings by their species costs a query of the mix 1.05 to 1.13 times its CPU
-(`bench/policy-cost` at scale 0.0075, 3 workers on 4 shared cores, three warm turns).
-One with a subquery or a join is computed first, and is then joined like any subquery. The sort above costs as much as an `ORDER BY` of the view's rows,
-so let a blurring view select only the rare ones. Rows that a policy must check are written through the gateway.
-
-### The audit
-
-Administrators can read `system.audit`.
-
-| `kind` | a record for | `detail` |
-|---|---|---|
-| `login` | each login and failed login. A name that is no user's is left out | the client's address |
-| `schema` | each schema or relation that is created, altered or dropped, also by `CASCADE` | the SQL that the client sent |
-| `rights` | each change of a role, owner, grant or policy | the role's new state, or what was gained (`+`) and lost (`-`) |
-| `data` | each command and table by which a transaction wrote rows | |
-| `read` | each statement that reads a table or view with `ALTER TABLE t SET (audit_reads = true)`, also through a view | |
-
-The other columns are `user_name`, `role_name`, `action`, `object`, `first_at`, `last_at` and `times`. Logins, writes and reads that are alike and of one hour share a row, which counts them.
-
-- **A committed change always has its record,** since both are stored by one write. Temporary tables, the positions of sequences and the procedures that manage the cluster are not recorded.
-- Logins and reads are stored every 3 seconds. A gateway that stops loses those since then, and one that loses the catalog's answer may count some twice.
-- Each kind keeps its latest MiB, which is 1,000 to 15,000 rows, so copy what you must keep. A detail is cut at 1,000 characters. Beyond 128 KiB, a transaction's records are only counted.
-- No record holds a password or a verifier. A backup holds the audit. A restore adds its records to the cluster's own, after a record with the action `system.restore_audit`.
+Hiding 1.1% of Atlas's sightings by their species cost a query of the mix 1.05 to 1.13 times its CPU (`bench/policy-cost` at scale 0.0075, 3 workers on 4 shared cores, three warm turns).

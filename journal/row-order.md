@@ -45,25 +45,3 @@ by the old id, at the gateway, whose disk must hold what does not fit in memory.
 
 **Wrong guess.** That PostgreSQL is a reference for all of this. Under a hash join or a sorted grouping it
 scrambles the same lines itself, so `RowOrderTest` holds the cases in which we promise more than it does.
-
-## Details as of release 0.3
-
-### The order of rows
-
-`array_agg`, `string_agg`, `json_agg`, `ST_MakeLine`, `ST_Collect` and their like, `ARRAY(...)`, window
-functions and `DISTINCT ON` see rows in this order, or break the ties of their own `ORDER BY` by it.
-No move of a tile, retry or choice of replica changes it.
-
-| rows of | come |
-|---|---|
-| a function, `VALUES`, `UNION ALL`, `WITH RECURSIVE` | as they were produced |
-| a subquery, CTE or view with `ORDER BY` | in that order; after a window function, in the window's |
-| a table | as they were loaded, and those that an `UPDATE` changed last; `INSERT ... SELECT` and `CREATE TABLE AS` from a table load them in any order, unless they sort |
-| a grouping or another set operation | by their keys |
-| a join | by the left row, then the right; the right leads in a `RIGHT JOIN`, or if it alone is of the first two kinds |
-
-A result and a `LIMIT` keep the first two kinds, through projections, filters, subqueries, and lateral and left
-joins. Otherwise they take rows as they arrive.
-
-Equal values can differ, as 1.5 and 1.50 do, or a month and 30 days. A group, a set operation, `min`, `max`, `mode`, a percentile and a
-`DISTINCT` aggregate show one of their own, and the same in every run: mostly the shortest, or that with the largest units. PostgreSQL may choose another.

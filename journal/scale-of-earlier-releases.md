@@ -42,7 +42,7 @@ A late load takes up to 18 s at 400. On older code, two other clusters of 400 ma
 
 ## The load
 
-[Storage](bulk-load.md#details-as-of-release-03) describes it. At 400, 112 writers fed the sightings. Sampling and
+[The manual](../docs/files.md#many-files-many-writers) describes it. At 400, 112 writers fed the sightings. Sampling and
 placing took 65 s, reading the rows 90 s, and storing them 220 s, in which the loading machines were often idle; why was
 not found. No tile moves afterwards, but each worker merges its segments, so **rows cross the network once and are
 [written twice](bulk-load.md#written-once-or-twice)**. That, and indexing them, took the last 50 s.
@@ -156,4 +156,4 @@ On paper, for 4,000 workers and 570,000 tiles, in the order in which they should
    all of it. Dividing a query's keys, and each round of a load, walk every tile.
 4. **Every load probes a replica of every tile**, and [one gateway](small-loads.md) sorts all of its rows.
 5. **One connection draws the sample**, which would take over ten minutes.
-6. **An exchange** read each partition from each worker in turn. It has since been [rebuilt](exchanges.md#details-as-of-release-03).
+6. **An exchange** read each partition from each worker in turn. It has since been [rebuilt](exchanges.md).

@@ -61,28 +61,3 @@ The kept numbers of dropped tables become sequences without an owner.
 
 One old bug needed a rule of its own. After `ALTER ... TYPE bigint`, a `setval` beyond the old type and a rollback, the column had no numbers left.
 Such a `setval` is now a `RESTART`, which the rollback undoes, as it does in PostgreSQL.
-
-## Details as of release 0.3
-
-### Cost
-
-A draw is one write to the catalog. `COPY` and queries draw once for each batch of rows, and a [write by the workers](../docs/storage.md) draws once for all its rows.
-
-The workers can write an integer column whose whole value is `nextval` of one sequence, be that a default or in the statement. Any other call, such as
-`'P-' || nextval(...)`, is made by the gateway, so the statement's rows pass through it. So do the numbers of a sequence with `CYCLE`.
-
-A key that its own sequence fills needs no search for duplicates while the numbers are greater than all that the sequence has given or its columns have held.
-
-### Differences from PostgreSQL
-
-- **A stored value moves the sequence past it.** If a column's default is just `nextval` of a sequence that counts up by 1 without `CYCLE`, a value in it that
-  is greater than all before moves the sequence when it is committed. So a load that brings its own ids needs no `setval`, and numbers can be greater than PostgreSQL's.
-  The transaction's own numbers follow such a value at once if it is within about 100,000 of the sequence (327 for `smallint`), and otherwise stay below it.
-  A later `setval` or `RESTART` overrides this. Values up to the greatest so far move nothing, also after `RESTART IDENTITY`.
-- Widening a serial column widens its sequence too. `DROP DEFAULT` ends an identity `BY DEFAULT`.
-- `ALTER SEQUENCE` takes no lock. Others draw by the old definition until it commits, and of two that alter one sequence, the second to commit fails with 40001.
-- `CACHE` is recorded, and no session keeps numbers. `log_cnt` is 0.
-- Without `ORDER BY`, a query's rows get their numbers in the order in which they reach the gateway. A cursor draws for a whole batch, ahead of the rows that are fetched.
-- `DROP COLUMN` refuses (2BP01) while something else uses the column's sequence, even with `CASCADE`.
-- These are refused (0A000): a sequence function in a `CHECK`, or in the `ON` of an outer spatial join; `nextval` or `setval` in a cursor `WITH HOLD`; `setval` in a subquery that only some rows need;
-  and a temporary sequence in a lasting table or view.

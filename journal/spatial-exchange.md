@@ -37,21 +37,3 @@ A computed row has no id, so the pieces of a giant are known by a SHA-256 of its
 - Pages hardly move, but at small scales "hardly" is a third or more of a worker's shapes: a file has 64 pages, many touch a border, and each neighbour reads the list of all.
   Smaller pages would lengthen that list. Trimming a page to the asker's window would help, and is not built.
 - Half of the time of `ST_Buffer` was our own check of its result. A filter on edges now comes first.
-
-## Details as of release 0.3
-
-### Spatial joins
-
-A side that is computed, or lies in a second column or another coordinate system, is made once, where its source rows are.
-
-- **Pages.** Each task keeps its shapes in curve order, as pages of its shuffle file, and reports a few boxes around them. A task of the join
-  pulls the pages that its probes touch, into a bounded cache. A buffer or a transform lies beside its source, so only pages on a border move. A side
-  of under 256 KiB is broadcast. Each probe is in one task and sees each row once, so every pair has one owner.
-- **Giants** are also kept as runs of fragments, which serve `ST_Intersects`, points in areas and planar distances. The first run that matches a probe reports the pair.
-- **Rows that have left their tiles**, after a hash exchange, go back into curve order by a range exchange. That holds for probes too.
-  More than 2 MiB at the gateway, such as a large top N or a generated grid, are dealt out to the workers.
-- **Computed points** search a stored side where they are, or go as two numbers to the one worker that has their key.
-- **The large side streams**, in outer joins too. A semi or anti join with a large computed right side becomes an inner join that gives the keys of the
-  matched left rows, unless it is by distance.
-
-The [journal](spatial-exchange.md) has the figures.

@@ -43,13 +43,3 @@ questions, 13 changed theirs, with the same answers. The second of two runs:
 | `projected_join` | 2,095 | 1,810 | 3,372 | 2,186 |
 | random 29, 32, 54, 68, 74 and 115, together | 10,208 | 5,603 | 143,364 | 73,206 |
 | the other six, together | 7,194 | 7,316 | 100,119 | 96,916 |
-
-## Details as of release 0.3
-
-### Statistics
-
-Whoever writes rows also [sketches](statistics.md) their first 32 columns of numbers, times and text: NULLs, distinct and common values, and quantiles.
-The commit merges that into the table's one set in the catalog, up to 3 KiB a column, unless [the catalog is short of room](../docs/operations.md#the-catalogs-size). The optimiser reads from them how many rows pass a comparison
-with constants, and how many groups there are. Other conditions, serial columns, and tables of which the sketches have seen less than half get fixed guesses.
-
-Deleted rows still count, until a commit leaves no old row. To gather anew, as for a table of release 0.1, copy it with `CREATE TABLE AS`.

@@ -22,12 +22,3 @@ the query has run, as in ski rental, so a slow reader's patience doubles each ti
 A node published one floor, and every version since was kept, with all its parts. So one idle transaction kept each intermediate result of every later merge.
 Now a node lists the versions that it holds, as with hazard pointers, and a part that only other versions have is deleted. So are the catalog's own versions in between,
 with the chunks that neither neighbour has. The first and the last of each layout stay, since a transaction may have sent its own rows by one of them.
-
-## Details as of release 0.3
-
-### Cursors and idle transactions
-
-Scans and joins hand on their rows as they are read. If a client stays away for as long as its query has run (2 s to 5 min), the tasks end, and start again at the next fetch.
-So that no row comes twice, the gateway keeps the delivered rows in a scratch file, which counts against `temp_file_limit`.
-
-An open snapshot holds back no merge, but rows that are deleted after it began stay on disk until it ends.

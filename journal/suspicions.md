@@ -65,7 +65,7 @@
 - A cursor that is idle beyond the five minutes of a shuffle file: five, over a grouping, a sort and three joins, gave their rows after 320 s, a `DELETE`, a drain and two kills.
 - Writes and shards over a join that spills at the gateway: `CREATE TABLE AS`, `INSERT`, `UPDATE`, `DELETE` and three shards had the right counts.
 - A kept delete vector serves another snapshot: by reading it does not. It is used only by one that has all its segments of tombstones.
-- Not tried: a union of unions, which [large groups](large-groups.md#details-as-of-release-03) limits; a half-connected worker, which costs only time; `query --files` with a gateway lost; more than seven workers.
+- Not tried: a union of unions, which [large groups](large-groups.md) limits; a half-connected worker, which costs only time; `query --files` with a gateway lost; more than seven workers.
 
 ## Spatial queries
 

@@ -118,26 +118,3 @@ The 39 are more than the policy allows. I guess that the merges on disk, which g
 - Files are not cut at shards, so a move rewrites what it sends, and join indexes are not stored. Twelve segments for each table would cost every task 20 to 50 µs each.
 - A coordinator that is down holds the horizon, so deleted rows stay until it returns.
 - Columns are matched by position, so dropping one still copies the rows. [Adding one](added-columns.md) does not. [History](history.md) builds on this design.
-
-## Details as of release 0.3
-
-### Layers and merges
-
-The catalog keeps a *change log* for each table: the parts that each recent commit added. A *layer* on a worker has all that the changes in an interval of versions did in some
-key ranges. A worker holds a table at a key if its layers and parts leave no gap up to the snapshot's version. Each worker [merges by itself](versioned-segments.md), with no commit:
-
-| step | when | what it does |
-|---|---|---|
-| merge in memory | as soon as three small segments are alike in size | keeps a feed in few segments, of up to 32,768 rows or 2 MiB, without a sync. They take at most about a 32nd of the heap |
-| checkpoint | every 2 s, and 20 ms more for each worker | writes the small changes as one synced layer. A large change keeps its files |
-| merge on disk | when the largest of three neighbouring segments has at most twice the rows of the others; of two, eight times, once the table is quiet. Rows at [other keys](warm-up.md#details-as-of-release-03) do not count against a segment of over 4 MiB | keeps a logarithmic number of layers. It needs free space of 1.5 times what it writes |
-| purge | when a tenth of the table's rows were deleted before the oldest open snapshot | rewrites the table without those rows |
-| archive | whenever a merge on disk or a purge meets such rows, and [history](../docs/history.md) needs them | moves them and their tombstones into files of their own, which only queries of the past read. Archives merge among themselves, and are deleted when they expire |
-| shrink | when a third of a segment's rows have moved away or were truncated | rewrites that layer |
-
-The controller trims a log once all replicas have its changes in synced layers. It waits for 512 changes and four checkpoints if a replica is down or slow, and then makes do with two.
-That replica later copies what it lacks from a peer, by key and version.
-
-`ADD COLUMN` writes no segment. The log has the value that older rows get, and a worker reads their segments as if they had it.
-
-An open snapshot holds back only the purge. So does a coordinator that is down, because a forced recovery may go on from its copy of the catalog.

@@ -1,7 +1,7 @@
 # Warm starts: stored indexes, replayed traffic, and moves that keep what was derived
 
 **Problem.** Twelve workers answered 32 queries a second in the first 30 s after a bulk load, and 20 to 24 after a growth by a quarter, though a warm worker alone does over 250.
-A rolling restart made queries wait 7.4 s. [The manual](warm-up.md#details-as-of-release-03) has what was built, and [an earlier entry](warm-up.md) the first warm-up.
+A rolling restart made queries wait 7.4 s. [The manual](../docs/architecture.md#warming-up) has what was built, and [an earlier entry](warm-up.md) the first warm-up.
 
 All figures here are single runs with every node on the same four cores, of a machine with a load average of 35 to 260. Other changes landed between some runs. So trust the bytes and the CPU, and only large differences in waits.
 

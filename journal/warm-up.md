@@ -110,46 +110,3 @@ The wait is the main job's number, so it stays. With cores to spare it did not l
 **Sparse parts.** A late load's few points lie all over a worker's area, so the box around eight of them covered dozens of parcels,
 each of which was decoded for nothing. A shape is now read only if a point is in its box. Indexing 10,000 points against Atlas's
 reserves, burns and parcels at 0.0025 went from 193 to 104 ms of CPU, 80,000 from 276 to 212, and 10 million stayed at 1.9 s.
-
-## Details as of release 0.3
-
-### Warming up
-
-A worker is *cold* until its code is compiled and it has derived its join indexes, postings and rollups. It then answers several times more slowly.
-So nodes warm up before they are given queries. No answer depends on any of this, and a warm-up that fails costs only time. The journal has the [measurements](warm-starts.md).
-
-| event | what happens first | who waits | at most |
-|---|---|---|---|
-| a load from many writers, which ends with `system.append` | every mirror merges the rows, builds the likely indexes, and runs made-up queries if it has had few real ones | the load's acknowledgement | a minute |
-| any other large load | nothing; the likely indexes are built in the background | nobody | |
-| a repair, drain or growth | each taker builds the likely indexes of its new shards, and replays their givers' tasks | the cutover, but no load and no [urgent repair](replica-groups.md#details-as-of-release-03) | a minute |
-| a worker starts | it reads its stored indexes, catches up, and replays its mirrors' tasks | `settle`. The worker takes writes at once, but queries only if no mirror can | a minute |
-| a gateway starts | it loads its planner. If the others have answered 600 queries in the last minute, it replays some of those | its clients, since it does not listen yet | 30 s, and 20 s |
-
-After that a new or restarted worker [takes its share gradually](choosing-mirrors.md#details-as-of-release-03), over 30 s. `system.workers.warming` is true while a restarted worker is spared.
-A worker with under 8 MiB of rows or under 384 MiB of heap runs no warm-up, and nor do the workers of a local cluster that has more than eight for each processor.
-
-The *likely* indexes are those of the six largest spatial tables with each of them that holds shapes, except a self-join of over 262,144 shapes. They take at most a tenth of the heap.
-
-### Replay
-
-A worker keeps up to 96 of its recent tasks in memory. A cold mirror fetches them, runs those that only read on its own rows, and discards the output. Beside real queries that takes a third of a core.
-
-A gateway replays only quick, finished queries that have no parameters, no volatile function and no function of the session. They are not audited, and nobody receives their rows.
-`system.queries` shows them to administrators under the application name `warm-up`.
-
-### Stored indexes
-
-Every 15 s a worker writes the join indexes that have grown to `indexes/`, beside `segments/`. The directory may be deleted at any time, and needs no backup.
-
-- A file is named by digests of its two segments, and goes when either does. A merged segment gets its indexes before it replaces its sources.
-- Each block has a checksum, which also covers the file's name and the build of Geoquilt. A file that fails it is deleted, so an upgrade builds all indexes again.
-- They take about a tenth of the segments' space. No more are written beyond half of that space, or beyond 1,024 files, and all are deleted when the disk has under 256 MiB left.
-
-Postings, key indexes and rollups are not stored. A replay derives them again.
-
-### What a move keeps
-
-A worker that gains a shard keeps it in segments of its own, so what it has derived for its other rows stays. Segments of under 4 MiB are merged as usual.
-Large segments of shapes are joined 2 to 10 minutes later, at another moment on each mirror, and large segments of points once there are eight side by side.
-A worker that gives up shards rewrites a segment only when a third of its rows have gone, and a large one only after the same delay, unless its disk is short of space.

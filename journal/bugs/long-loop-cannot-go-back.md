@@ -6,7 +6,7 @@
 
 **Cause** A sorter cannot give up rows, so each savepoint sealed one, and that is limited.
 
-**Fix** A small sorter keeps a `RedoLog`, and going back fills a new one from it. Only one that outgrows 256 KiB is sealed. The limit stays for those: see [commit-of-a-failed-block.md](../commit-of-a-failed-block.md#details-as-of-release-03).
+**Fix** A small sorter keeps a `RedoLog`, and going back fills a new one from it. Only one that outgrows 256 KiB is sealed. The limit stays for those: see [the manual](../../docs/transactions.md#savepoints).
 
 **Test** `SavepointsTest.aLongLoopOfSmallWritesCanGoBack`. The tests of the limit now send large rows.
 

@@ -4,7 +4,7 @@
 
 **Found by** a developer or a checker while the bugs of 2ac506ec were mended; who it was is recorded only as far as this file says.
 
-**Cause.** Several, listed in [exchanges.md](../exchanges.md#details-as-of-release-03). None gives a wrong answer.
+**Cause.** Several, listed in [exchanges.md](../exchanges.md#what-still-grew-in-release-03). None gives a wrong answer.
 
 **Fix.** None: each needs a new way to spread an operator.
 

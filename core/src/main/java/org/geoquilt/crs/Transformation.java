@@ -15,6 +15,18 @@ import org.locationtech.jts.geom.Geometry;
 /**
  * The way from one reference system to another. All the looking up is done when it is made, so a
  * point costs only arithmetic and allocates nothing. Threads may share it.
+ *
+ * <p>What cannot be computed as PROJ does is refused with 0A000:
+ *
+ * <ul>
+ *   <li>rare projections, such as van der Grinten's or the orthographic one, and any parameter that
+ *       would be ignored;
+ *   <li>heights in a system with a vertical datum, and a geocentric system together with another
+ *       datum;
+ *   <li>two datums between which the tables have no shift, and for which the caller can go through
+ *       4326;
+ *   <li>an SRID with a datum of its own, paired with a text.
+ * </ul>
  */
 public final class Transformation {
   private static final int MAX_CACHED = 512;

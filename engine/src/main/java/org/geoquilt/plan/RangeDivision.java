@@ -9,6 +9,11 @@ import org.geoquilt.data.type.Type;
 /**
  * How a window's rows may be cut into ranges, each of which is computed by a {@link WindowRange}.
  *
+ * <p>Peers stay together if a call depends on them, so {@code rank() OVER (ORDER BY year)} has each
+ * year on one worker. A partition cannot be cut at all for RANGE or GROUPS with an offset, an
+ * offset that varies or exceeds 1,024 rows, an unbounded frame that leaves out its own row, or an
+ * unbounded frame of an aggregate that depends on the order.
+ *
  * @param keys whose ranges these are; equal rows stay together
  * @param reach how many rows a call can see beyond its range, or at an end of its partition
  * @param tieBreaks for the window. Two sorts by them agree in all that a call reads of such rows

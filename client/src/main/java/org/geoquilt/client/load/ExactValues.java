@@ -11,7 +11,20 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 
-/** Finds the values that COPY would accept, but round or cut to make them fit their column. */
+/**
+ * Finds the values that COPY would accept, but round or cut to make them fit their column.
+ *
+ * <p>Unless {@code --round} is given, these make a bad row:
+ *
+ * <ul>
+ *   <li>a time of day in a {@code date}, a date in a {@code time}, and a zone other than UTC in a
+ *       type without one;
+ *   <li>more decimals than the column has, which for times is at most six;
+ *   <li>more digits than a {@code real} or a {@code double precision} gives back, and a fraction in
+ *       an integer;
+ *   <li>spaces beyond the length of a {@code varchar}.
+ * </ul>
+ */
 final class ExactValues {
   private static final Pattern BEYOND_MICROSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
   private static final Pattern TIME_OF_DAY =

@@ -19,6 +19,10 @@ import org.geoquilt.data.type.Type;
  * Where a CSV file's header is, and how its fields are written. Lines above the header are left out
  * only if they are clearly a title. Where that is open, the file is refused.
  *
+ * <p>A title has fewer filled cells than a header below it that names a geometry. If the header
+ * names none, the title may fill at most half as many cells, and some column must be at least half
+ * numbers, dates or shapes.
+ *
  * @param headerLine counted from 1
  * @param hasTitle whether the program chose to leave out lines that have text
  * @param quotesAll whether the header starts with a needless quotation mark. Such a writer quotes a

@@ -14,7 +14,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.export.CsvOutput;
 
-/** Finds the columns of a table that their names show to be its geometry. */
+/**
+ * Finds the columns of a table that their names show to be its geometry.
+ *
+ * <p>Letter case does not matter, and the first of these that applies is taken:
+ *
+ * <ol>
+ *   <li>the columns that the options name;
+ *   <li>a usual name of a shape, such as {@code wkt} or {@code the_geom};
+ *   <li>the usual names of a longitude and a latitude, and then {@code x} and {@code y};
+ *   <li>the only pair of names that end in such words, as {@code site_lon} and {@code site_lat} do.
+ *       Eastings and northings count only with {@code --from-srid}.
+ * </ol>
+ *
+ * <p>No pair is found if its signs or minutes have columns of their own, or if a projected {@code
+ * --from-srid} could mean either of two pairs. Its names are then {@link #suspects}, and the user
+ * must decide.
+ */
 final class GeometryNames {
   /** In each of these lists, an earlier name goes before a later. */
   private static final List<String> SHAPES = CsvOutput.GEOMETRY_NAMES;

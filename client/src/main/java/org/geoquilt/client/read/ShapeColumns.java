@@ -81,7 +81,7 @@ public record ShapeColumns(
     return !positions.isEmpty();
   }
 
-  /** If the names told nothing, the only column whose first values are all shapes. */
+  /** If the names told nothing, this takes the only column whose first values are mostly shapes. */
   ShapeColumns orByContent(List<List<String>> rows) {
     if (found() || hints.noGeometry()) {
       return this;

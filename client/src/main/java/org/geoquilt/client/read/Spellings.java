@@ -23,6 +23,10 @@ import org.geoquilt.data.type.Type;
  * Rewrites one file's dates and numbers as SQL writes them. A value with two meanings is read as an
  * option says, or as the file's other values prove; the file is read once more for that. If neither
  * tells, an IllegalArgumentException fails the whole load, since the other rows are in doubt too.
+ *
+ * <p>For example, {@code 1,5} and {@code 1.234,5} can each be only one number, while {@code 1,234}
+ * needs a decimal mark. {@code 02/04/2026} needs an order of fields, which {@code 17/04/2026} in
+ * the same column proves.
  */
 public final class Spellings {
 

@@ -18,6 +18,10 @@ import org.geoquilt.plan.Plan;
 /**
  * Chooses how rows that were written for an exchange reach their readers, from their measured size:
  * all at the gateway, straight from worker to worker, through a second level, or up a tree.
+ *
+ * <p>A shuffle file is only a memo. If its worker is dead or silent, a replica makes it again from
+ * the same snapshot. So only rows that are the same each time are partitioned, and the others go to
+ * the gateway.
  */
 record Shuffles(StageLauncher stages, ExchangeLimits limits) {
   /** A stream of this size costs more to copy once more than to open. */

@@ -18,6 +18,9 @@ import org.geoquilt.plan.Union;
 /**
  * For a join that never compares shapes with different SRIDs: a relation with its columns and no
  * rows, which fails if two rows that pass the join's equalities have such shapes.
+ *
+ * <p>So an equality of the two sides, such as {@code a.zone = b.zone}, keeps shapes with different
+ * SRIDs apart, as a filter of one side does. No other condition on both sides does.
  */
 final class SridGuard {
   private static final String FAILS = "fail_on_mixed_srids";

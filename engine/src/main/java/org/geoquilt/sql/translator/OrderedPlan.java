@@ -16,6 +16,11 @@ import org.geoquilt.plan.SortKey;
  * they were loaded, a function's as it gave them, groups by their keys, and a join's pairs as
  * nested loops would find them.
  *
+ * <p>The left side of a join is its outer loop. The right side is that in a right join, and in an
+ * inner join if it alone has an {@link OrderPromise}. Aggregates such as {@code array_agg}, window
+ * functions and DISTINCT ON see their rows in this order, or break the ties of their own ORDER BY
+ * by it.
+ *
  * @param width how many of the plan's columns are the relation's; the rest serve only the order
  * @param order empty if none was asked for, or if there is only one row
  */

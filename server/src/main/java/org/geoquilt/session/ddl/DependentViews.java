@@ -29,7 +29,21 @@ import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 
-/** Which changes of a table or view the views that read it allow. */
+/**
+ * Which changes of a table or view the views that read it allow.
+ *
+ * <p>A view follows renames and moves by its {@link ViewSource}s. These changes are refused with
+ * 0A000:
+ *
+ * <ul>
+ *   <li>dropping or retyping a column that a view may use, or dropping the primary key under one
+ *       that groups;
+ *   <li>adding or renaming a column under a view that takes whole rows, if the rest of the view
+ *       could notice;
+ *   <li>adding columns to a view, if the {@code *} of another would show them;
+ *   <li>any change after which a view's text could not be written into a backup.
+ * </ul>
+ */
 record DependentViews(StatementContext context) {
   /** Refuses an ALTER TABLE that drops or retypes a column, or drops a key, that a view may use. */
   void requireUnaffected(Table table, Table altered) {
