@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
     name = "settle",
     description = {
       "Wait until any one node may be stopped. Exits with 1, and says why, if time runs out.",
-      "That is when all coordinators are up, and all replicas are reachable, current and warm."
+      "That is when all coordinators are up, all replicas are reachable and current, and no worker is still warming up."
     })
 final class SettleCommand implements Callable<Integer> {
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait.")
