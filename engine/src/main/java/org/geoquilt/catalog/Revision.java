@@ -39,7 +39,7 @@ public record Revision(
         && next.id() == old.id()
         && next.log().floor() == old.log().floor()) {
       return next.rules().equals(old.rules())
-              && next.isDefinedAs(old)
+              && next.acceptsRowsAs(old)
               && next.columnIds().equals(old.columnIds())
               && next.owner().equals(old.owner())
               && next.protection().equals(old.protection())

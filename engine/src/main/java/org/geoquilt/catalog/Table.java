@@ -17,6 +17,10 @@ import org.geoquilt.storage.layer.ChangeLog;
 /**
  * A table or a view at one snapshot. As in PostgreSQL, a view is a table with a rule.
  *
+ * <p>Three tests tell whether a table has changed, and each implies the next. {@link
+ * #hasDefinitionOf} is for whoever overwrites its definition, {@link #hasStructureOf} for the
+ * objects that depend on it, and {@link #acceptsRowsAs} for a write of rows.
+ *
  * @param id of its storage, by which scans and writes name it. An ALTER TABLE that copies the rows
  *     gives the table another id, while its oid stays. No id is used again
  * @param pending the parts that a transaction has added, and not yet committed
@@ -36,6 +40,19 @@ public record Table(
     long keyWrites,
     TableStatistics statistics)
     implements Relation {
+  /**
+   * All that a write of rows relies on. A small load carries it to the committer.
+   *
+   * @param rules the table's {@link #bindingRules}
+   */
+  public record Definition(
+      long id, long schema, String name, List<Column> columns, List<TableRule> rules) {
+    public static Definition of(Table table) {
+      return new Definition(
+          table.id, table.schema(), table.name(), table.columns, table.bindingRules());
+    }
+  }
+
   public Table {
     columns = List.copyOf(columns);
     rules = List.copyOf(rules);
@@ -218,15 +235,9 @@ public record Table(
         .withAddedColumns(List.of());
   }
 
-  /**
-   * Whether both have the same name, schema, columns and {@link #bindingRules}, which is all that a
-   * write of rows relies on.
-   */
-  public boolean isDefinedAs(Table other) {
-    return name().equals(other.name())
-        && schema() == other.schema()
-        && columns.equals(other.columns)
-        && bindingRules().equals(other.bindingRules());
+  /** Whether both have one {@link Definition}, though their rows may be in different storages. */
+  public boolean acceptsRowsAs(Table other) {
+    return Definition.of(this).equals(Definition.of(other.withId(id)));
   }
 
   /**

@@ -131,7 +131,7 @@ public final class DefinitionQuota {
     return change.after() != null
         && !(change.before() instanceof Table old
             && change.after() instanceof Table table
-            && table.isDefinedAs(old)
+            && table.acceptsRowsAs(old)
             && table.rules().equals(old.rules()));
   }
 

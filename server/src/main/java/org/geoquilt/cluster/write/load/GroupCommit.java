@@ -157,7 +157,7 @@ public final class GroupCommit {
         .map(
             id ->
                 new SmallLoad.Edit(
-                    SmallLoad.Definition.of(writes.edit(id).table()),
+                    Table.Definition.of(writes.edit(id).table()),
                     rows.of(id, false),
                     rows.of(id, true),
                     seen.table(id).orElseThrow().deletions(),
@@ -199,7 +199,7 @@ public final class GroupCommit {
     for (SmallLoad.Edit edit : edits) {
       Optional<Table> now =
           head.table(edit.table().id())
-              .filter(table -> SmallLoad.Definition.of(table).equals(edit.table()));
+              .filter(table -> Table.Definition.of(table).equals(edit.table()));
       if (now.isEmpty()
           || (edit.keys().isPresent()
               && !keys.tryAdvance(now.get(), edit.added(), head, queries))) {

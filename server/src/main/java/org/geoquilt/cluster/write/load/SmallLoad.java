@@ -35,7 +35,7 @@ public record SmallLoad(
    * @param keys empty if the added rows have no new key
    */
   public record Edit(
-      Definition table,
+      Table.Definition table,
       List<Batch> added,
       List<Batch> deleted,
       long seenDeletions,
@@ -62,15 +62,6 @@ public record SmallLoad(
           .sequence(sequence)
           .filter(now -> now.origin().id() != origin)
           .isPresent();
-    }
-  }
-
-  /** What the rows rely on in their table's definition; see {@link Table#isDefinedAs}. */
-  public record Definition(
-      long id, long schema, String name, List<Column> columns, List<TableRule> rules) {
-    public static Definition of(Table table) {
-      return new Definition(
-          table.id(), table.schema(), table.name(), table.columns(), table.bindingRules());
     }
   }
 

@@ -98,7 +98,7 @@ public record TableEdit(
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
     boolean isUnaltered =
-        (redefines || removes()) ? current.hasDefinitionOf(table) : current.isDefinedAs(table);
+        (redefines || removes()) ? current.hasDefinitionOf(table) : current.acceptsRowsAs(table);
     if (!isUnaltered) {
       throw conflict("altered");
     }

@@ -34,7 +34,7 @@ class EpochValidatorTest {
   private static SmallLoad.Edit deletion(Table seen, long row) {
     Batch ids = Batch.ofRows(List.of(Type.BIGINT), List.<Object[]>of(new Object[] {row}));
     return new SmallLoad.Edit(
-        SmallLoad.Definition.of(seen), List.of(), List.of(ids), seen.deletions(), Optional.empty());
+        Table.Definition.of(seen), List.of(), List.of(ids), seen.deletions(), Optional.empty());
   }
 
   @Test
