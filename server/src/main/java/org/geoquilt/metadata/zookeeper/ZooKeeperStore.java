@@ -14,17 +14,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.ClientCnxn;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.MultiResponse;
 import org.apache.zookeeper.Op;
-import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
@@ -196,7 +192,7 @@ public final class ZooKeeperStore implements MetadataStore {
             return Optional.of(
                 new Reading(
                     Optional.of(new Position(current.getSessionId(), transaction)),
-                    entriesOf(results.getResultList())));
+                    ZooKeeperOperations.entriesOf(results.getResultList())));
           } catch (KeeperException _) {
             return Optional.empty();
           } catch (InterruptedException _) {
@@ -253,8 +249,7 @@ public final class ZooKeeperStore implements MetadataStore {
           try {
             Stat stat = new Stat();
             byte[] data = zooKeeper.getData(path, false, stat);
-            return Optional.of(
-                new Entry(data, stat.getVersion(), stat.getEphemeralOwner(), stat.getCtime()));
+            return Optional.of(ZooKeeperOperations.entryOf(data, stat));
           } catch (KeeperException.NoNodeException e) {
             return Optional.empty();
           }
@@ -266,38 +261,17 @@ public final class ZooKeeperStore implements MetadataStore {
     List<Optional<Entry>> entries = new ArrayList<>();
     for (List<String> some : Lists.partition(paths, READS_PER_REQUEST)) {
       entries.addAll(
-          send(zooKeeper -> entriesOf(zooKeeper.multi(Lists.transform(some, Op::getData)))));
+          send(
+              zooKeeper ->
+                  ZooKeeperOperations.entriesOf(
+                      zooKeeper.multi(Lists.transform(some, Op::getData)))));
     }
     return entries;
   }
 
   @Override
   public List<Optional<Entry>> readEach(List<String> paths) {
-    return send(zooKeeper -> entriesOf(PipelinedReads.of(zooKeeper, paths)));
-  }
-
-  private static List<Optional<Entry>> entriesOf(List<OpResult> results) throws KeeperException {
-    List<Optional<Entry>> entries = new ArrayList<>();
-    for (OpResult result : results) {
-      if (result instanceof OpResult.GetDataResult found) {
-        Stat stat = found.getStat();
-        entries.add(
-            Optional.of(
-                new Entry(
-                    found.getData(),
-                    stat.getVersion(),
-                    stat.getEphemeralOwner(),
-                    stat.getCtime())));
-        continue;
-      }
-      KeeperException.Code code =
-          KeeperException.Code.get(((OpResult.ErrorResult) result).getErr());
-      if (code != KeeperException.Code.NONODE) {
-        throw KeeperException.create(code);
-      }
-      entries.add(Optional.empty());
-    }
-    return entries;
+    return send(zooKeeper -> ZooKeeperOperations.entriesOf(PipelinedReads.of(zooKeeper, paths)));
   }
 
   @Override
@@ -307,9 +281,7 @@ public final class ZooKeeperStore implements MetadataStore {
 
   @Override
   public Outcome apply(List<StoreOperation> operations) {
-    List<StoreOperation> steps = operations.stream().flatMap(ZooKeeperStore::skippingAny).toList();
-    requireWithinLimit(steps);
-    List<Op> multi = steps.stream().map(ZooKeeperStore::operationOf).toList();
+    List<Op> multi = ZooKeeperOperations.multiOf(operations);
     return send(
         zooKeeper -> {
           try {
@@ -328,52 +300,6 @@ public final class ZooKeeperStore implements MetadataStore {
             return Outcome.UNKNOWN;
           }
         });
-  }
-
-  /**
-   * Revisions wrap around, and the next writer would take one of -1 for {@link StoreOperation#ANY}
-   * and compare nothing. So the replacement that would lead there is made twice, and leads to 0.
-   */
-  private static Stream<StoreOperation> skippingAny(StoreOperation operation) {
-    return operation instanceof StoreOperation.Replace(String path, byte[] data, int revision)
-            && revision + 1 == StoreOperation.ANY
-        ? Stream.of(operation, new StoreOperation.Replace(path, data, StoreOperation.ANY))
-        : Stream.of(operation);
-  }
-
-  /** Beyond it ZooKeeper would hang up, on everybody who uses this connection. */
-  static void requireWithinLimit(List<StoreOperation> operations) {
-    if (operations.stream().mapToLong(ZooKeeperStore::bytesOf).sum() > MAX_TRANSACTION_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "one transaction can write at most 16 MiB to the catalog");
-    }
-  }
-
-  /** With the operation's header. */
-  private static long bytesOf(StoreOperation operation) {
-    return 64L
-        + switch (operation) {
-          case StoreOperation.Create create -> create.path().length() + create.data().length;
-          case StoreOperation.Replace replace -> replace.path().length() + replace.data().length;
-          case StoreOperation.Delete delete -> delete.path().length();
-          case StoreOperation.Check check -> check.path().length();
-        };
-  }
-
-  private static Op operationOf(StoreOperation operation) {
-    return switch (operation) {
-      case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
-          Op.create(
-              path,
-              data,
-              ZooDefs.Ids.OPEN_ACL_UNSAFE,
-              ephemeral ? CreateMode.EPHEMERAL : CreateMode.PERSISTENT);
-      case StoreOperation.Replace(String path, byte[] data, int revision) ->
-          Op.setData(path, data, revision);
-      case StoreOperation.Delete(String path, int revision) -> Op.delete(path, revision);
-      case StoreOperation.Check(String path, int revision) -> Op.check(path, revision);
-    };
   }
 
   /** Sends the request once there is a connection, and again for as long as it throws. */

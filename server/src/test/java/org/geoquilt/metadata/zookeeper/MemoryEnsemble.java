@@ -97,7 +97,7 @@ public final class MemoryEnsemble {
 
     @Override
     public Outcome apply(List<StoreOperation> operations) {
-      ZooKeeperStore.requireWithinLimit(operations);
+      ZooKeeperOperations.requireWithinLimit(operations);
       Fault fault = faults.get();
       if (fault == Fault.UNREACHABLE) {
         throw new SqlException(SqlState.UNAVAILABLE, "the catalog cannot be reached");

@@ -5,8 +5,6 @@ import java.util.Optional;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.catalog.TableRule;
-import org.geoquilt.data.type.Column;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.CommitFence;
