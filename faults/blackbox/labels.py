@@ -1,7 +1,8 @@
 """Labels that are used again by another user, or for other tables or rows: the episode, and the verdict on it.
 
-Under a label that has committed, every load is refused with 23G01 and changes nothing. Only the `load` command
-succeeds again, and only with the same user, files and table.
+Under a label that has committed, every load is refused and changes nothing. The label's user gets 23G01, which says
+that the load is stored. Any other user gets 42710, and so cannot take it for their own.
+Only the `load` command succeeds again, and only with the same user, files and table.
 """
 
 import collections
@@ -14,7 +15,7 @@ from . import faults
 from .commands import geoquilt
 from .director import Director
 from .files import raise_failure
-from .wire import ALREADY_COMMITTED, REFUSED, UNAVAILABLE, UNDECIDED, Connection
+from .wire import ALREADY_COMMITTED, OTHERS_LABEL, REFUSED, UNAVAILABLE, UNDECIDED, Connection
 from .world import COLUMNS, LANDMARK
 
 ROWS = 3
@@ -167,12 +168,19 @@ def _reuse_violations(events):
             evidence = {"use": use, "errors": errors, "rows": sorted(found)}
             answers = {error and error[0] for error in errors if not error or not _is_passing(error)}
             if not tries[0]["own"]:
-                if found != {0} or answers != {REFUSED if use.way in COMMANDS else ALREADY_COMMITTED}:
+                if found != {0} or answers != {_refusal_of(use)}:
                     yield {"promise": "another load under a used label is refused, and changes nothing", **evidence}
             elif found != {ROWS} or not answers <= {None, None if use.way in COMMANDS else ALREADY_COMMITTED}:
                 yield {"promise": "a load that is sent again under its own label is stored once", **evidence}
             elif use.way not in COMMANDS:
                 yield from _retry_violations([_as_retry(attempt) for attempt in tries], is_complete=True)
+
+
+def _refusal_of(use):
+    """Returns the one answer that a second use of Ann's label may get."""
+    if use.way in COMMANDS:
+        return REFUSED
+    return ALREADY_COMMITTED if use.user == "ann" else OTHERS_LABEL
 
 
 def _as_retry(attempt):

@@ -20,7 +20,7 @@ REFUSED = "refused"  # by a command, which says that it changed nothing
 HUNG_UP = "the client hung up"
 UNAVAILABLE, IN_DOUBT, CONFLICT, DISK_FULL, SHUTDOWN = "58000", "08007", "40001", "53100", "57P01"
 DUPLICATE, INTERNAL, CORRUPTED = "23505", "XX000", "XX001"
-ALREADY_COMMITTED, LABEL_FAILED = "23G01", "55000"
+ALREADY_COMMITTED, OTHERS_LABEL, LABEL_FAILED = "23G01", "42710", "55000"
 UNDECIDED = (LOST, SILENT, IN_DOUBT, SHUTDOWN)  # A write that ends so may have happened, or may yet.
 
 
