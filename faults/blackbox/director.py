@@ -30,6 +30,7 @@ class Director:
         self.damaged = [self.draw.choice(cluster.workers), self.draw.choice(COORDINATORS)]
         self.played = 0
         self.just_damaged = None
+        self.has_forced_a_recovery = False
         self.spared = GATEWAYS
 
     def await_start(self):

@@ -184,6 +184,7 @@ class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
                 self.history.tell("fault", name="force_recover", node=node)
                 self.cluster.kill(node)
                 self.cluster.start(node, "--force-recover")
+            self.has_forced_a_recovery = True
             self._await_progress(gone)
 
     def catalog_goes_back(self):
@@ -243,6 +244,8 @@ class Episodes(Sickness, ForeignDisks, Labels, Upgrade):
         self._drop_all_tables()
         self._load_anew()  # History still has the lost tables, and must not stand in the way.
         self._await("the release of all snapshots", self._release_snapshots)
+        if self.has_forced_a_recovery:  # The rows of loads that were open then stay until an administrator gives them up.
+            self._insist(["CALL system.forget_lost_commits()"])
         for history in ("10s", "0"):
             self.cluster.history = history
             for node in COORDINATORS:
