@@ -617,3 +617,44 @@ The reason holds, since overlays promise no last bit. The test now demands that 
 
 **`CopyPinsTest`** no longer expects the part of a load that a forced recovery aborted to be freed by itself. That marked test could pass only by [risking acknowledged rows](bugs/forced-recovery-keeps-space.md), which its neighbour forbids.
 Its successor demands that the part stays, that it is freed after `system.forget_lost_commits()`, and that a later recovery's part stays again.
+
+## The rest since release 0.4
+
+The reader wrote none of these changes, and read each diff from f2506047 to 4daba03b. The tests were not run for this.
+
+| test | change | verdict |
+|---|---|---|
+| `AreaRelationTest` | It went with its class, which `Crossings` and `Contacts` replaced. | `CrossingsTest` is stricter. It demands the whole matrix, also of an area in fragments, where the old test demanded one of two patterns, and it has both defective polygons and four more shapes. Its referee is the exact `Arrangement` in place of RelateNG, and it draws 40,000 pairs for each of two tests in place of 90,000. |
+| `PeakTest` and `FaultyConnections` | The plant that loses connections moved into a method, which a new test shares. | They are as strict. The old test has the same plant and assertions. |
+| `AtlasCluster` | It can place the tiles once, from a sample. | It asserts nothing, and `QuestionsOnClusterTest` still gets the same rows on a layout that the balancer makes. Only `ScalingLawTest` takes the fixed one, as [judged above](#the-scaling-law-without-chance). |
+| `ExportInRunsTest` | A role with a policy must get one query, where it had to get two. | It is rightly changed, since the old line demanded the leak. The rows of both roles are compared as before, and the administrator's export must still go on in runs. |
+| `StarMemoryTest` | It is `SignatureMemoryTest` again, on the new aggregation. | It has the same data and upper bound, and demands the fast path. It lost the lower bound of 256 KiB, so it would not notice memory that is used without being reserved. |
+| `ProbeStrategyTest` | `ST_Within` of areas must take the join index, and no longer the tree. | It is rightly changed, and as exact. |
+| `MonitorTest` | It reads the alarms in `alerts.yml`. | It is stricter. Each alarm needs a description and an action, and each code must stand in its alarm's own condition. |
+| `KnownDifferences` | One excuse is gone. | It is stricter. |
+| `ClusterHealthTest` | The lagging workers are a set, without their slowness. | It is as strict about what remains. |
+| `faults/blackbox`: `backups.py`, `verdict.py`, `workload.py`, `past.py` and `reference.py` | Backups form chains, and a watcher is new. | They are stricter. Every link is restored and asked as the full backups were. |
+| The simulation's `Client`, `Run`, `Link`, `World` and `SimulatedTransport` | Every load goes through the committers, and there are pauses before a commit. | They are stricter. |
+| Eight planted patches | They follow moved code. | Each plants the same bug, by reading. |
+| `ExternalSortTest`, `CpuSharesTest`, `HedgingPolicyTest`, `ReadIndexTest`, `GiantCostTest`, `SegmentStoreTest`, `ScratchFileTest`, `UnlistedSegmentsTest`, `SegmentMergerTest`, `UpgradeTest`, `SegmentMigrationTest`, `RandomTable`, `ScatteredCluster`, `SpatialSignature` | They follow signatures, or share a body with a new test. | They are as strict. |
+| `AdmissionTest`, at 757c4198 | Three tests keep some queries running. A fourth lets one query get its turn first. | The three are as strict, with the same assertions. The fourth is rightly changed, since it demanded a refusal that rested on no turn; it demands the same error, and a new test demands the opposite of the old scene. |
+| `BacklogTest`, at 757c4198 | A test is new. | It is stricter. |
+| `CopyPinsTest`, at 715b0486 | An expected failure became a test of `system.forget_lost_commits()`. | It is exact about the new rule, but **the promise is weaker**: the old test wanted the space back unasked. That cannot hold beside P79, so this is a limit with a remedy, and no mend. |
+
+## The checks of the promises at release 0.5
+
+The author of these changes wrote no product code.
+
+- **`faults/blackbox/labels.py`** demanded 23G01 for another user's load under a used label, where the manual says 42710. It now demands exactly 42710 of the other user, and exactly 23G01 of the first.
+- **`faults/check`'s last episode** calls `system.forget_lost_commits()` if the run has forced a recovery, and then demands all space back as before. That is **weaker** for those runs, as P55 now is. A run without a forced recovery gets no such help.
+- **`forced-recovery-freezes-rows`** waits for `settle` before it kills two gateways, and no longer after. Its trigger and verdict are the same.
+- **The outside trial of P8** expected 23G01 for another user. `try-labels-and-queues` has each of its statements, with one exact code each, and adds the command `load`. `direct-trials` had already replaced the trials of P32, P36 and P71.
+- **The outside judges** count every 40P01 as a violation, and demand the space of dropped tables even under a day of history. `faults/every-promise deadlocks` judges their violations again. It excuses a 40P01 only by a cycle of waits, and leaves the space to the run without history.
+
+## The cases that were deleted
+
+A reader who deleted none of them judged baa14c1c and 184e1cbb, and their [list](cases-and-their-tests.md).
+
+- The cases that stay are as strict. They share the code that mounts a small disk or starts a namespace, with the same sizes and variables, and no verdict has changed.
+- Each of the 146 deleted cases has a row, and each of the 158 tests that the rows name exists and is no expected failure. Five were read beside their cases, and have the same trigger and an exact assertion. The others were not read, and none was run without its fix.
+- Where a case had several scenes, as `key-on-an-added-column-is-not-checked` had, nobody has matched them one by one.
