@@ -40,7 +40,7 @@ The builds ran twice each, by turns, from cold, and the count of keys was checke
 
 - **Two validators.** Millions of row ids and keys do not fit the committer's memory, so a large load searches by queries, which its statements need anyway.
 - **A feed that conflicts by kind waits for one search, and not only for one commit.** The committer could hand the holder the rows and keys that epochs have written since its search. But rows that workers wrote are not at the gateway, so that would be a third validator beside the query.
-- **The controller's claim of priority** (`CutoverPriority`). The controller has no verdict on gateways, and must move tiles when none is up. Changes of users race too, and are as quick as an epoch.
+- **The controller's claim of priority** (`CommitPriority`). The controller has no verdict on gateways, and must move tiles when none is up. [Whatever else races the epochs](bugs/stray-load-starves-beside-a-feed.md) now makes the same claim.
 - While two gateways both act as the committer, their turns do not exclude each other's epochs. A commit that takes longer than an epoch's interval then [claims priority](bugs/slow-commit-loses-to-a-second-committer.md).
 
 ## Checks

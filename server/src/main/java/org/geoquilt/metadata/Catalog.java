@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.List;
@@ -235,6 +236,10 @@ public final class Catalog implements AutoCloseable {
     return loads;
   }
 
+  public CommitPriority priority() {
+    return new CommitPriority(entries);
+  }
+
   public CommitFence fence() {
     return fence;
   }
@@ -404,7 +409,14 @@ public final class Catalog implements AutoCloseable {
       Supplier<CommitState> states,
       ToIntFunction<CommitState> nextIds,
       Function<CommitState, CatalogChange> decide) {
-    return committer.commitAll(lease, requests, states, nextIds, decide);
+    try (CommitPriority.Race race = priority().race()) {
+      Supplier<CommitState> afterClaim =
+          () -> {
+            race.beginAttempt();
+            return states.get();
+          };
+      return committer.commitAll(lease, requests, afterClaim, nextIds, decide);
+    }
   }
 
   /** The committed load with this label, as of this node's last pin or write. */

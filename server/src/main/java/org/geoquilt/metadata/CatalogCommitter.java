@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.metadata.entry.CommitPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +70,10 @@ record CatalogCommitter(
   }
 
   Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
+    try (CommitPriority.Race race = new CommitPriority(entries).race()) {
     return retry(
         () -> {
+          race.beginAttempt();
           CatalogEntries.Read<CatalogProto.Root> head = versions.head();
           Snapshot base = versions.load(head.value()).snapshot();
           CatalogChange change = decide.apply(base);
@@ -82,6 +85,7 @@ record CatalogCommitter(
               .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
               .or(() -> refused(lease, change));
         });
+    }
   }
 
   LoadRecord commit(

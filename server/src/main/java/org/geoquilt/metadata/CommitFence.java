@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.metadata.entry.CommitPriority;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -78,7 +79,7 @@ public final class CommitFence {
    */
   public Optional<LoadRecord> resolve(Ticket ticket) {
     try {
-      CatalogEntries.retryUntil(() -> tryRevoke(ticket.token()));
+      new CommitPriority(entries).retry(() -> Optional.of(ticket.token()).filter(this::tryRevoke));
       long head = versions.head().value().getVersion();
       Optional<LoadRecord> committed =
           loads.at(LongStream.rangeClosed(ticket.after() + 1, head).boxed().toList()).stream()

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata;
 
+import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,19 +23,13 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
  * very head knows that both are still as they were read.
  */
 public final class CommitState {
-  /** The note by which the controller asks loads to let it go first. */
-  public static final String PRIORITY_NOTE = "claimed-right-of-way";
-
-  private static final String PRIORITY =
-      CatalogEntries.escapedPath(CatalogEntries.NOTES, PRIORITY_NOTE);
-
   private static final List<String> PATHS =
       List.of(
           CatalogEntries.HEAD,
           CommitFence.PATH,
           CatalogEntries.IDS,
           CatalogSpace.CROWDED,
-          PRIORITY);
+          CommitPriority.PATH);
 
   private final Map<String, Optional<MetadataStore.Entry>> stored = new HashMap<>();
   private final CatalogEntries.Read<CatalogProto.Root> head;
@@ -124,7 +119,7 @@ public final class CommitState {
   }
 
   public boolean isPriorityClaimed() {
-    return number(PRIORITY) > 0;
+    return number(CommitPriority.PATH) > 0;
   }
 
   /** Whether no id has been handed out after those of this lease. */

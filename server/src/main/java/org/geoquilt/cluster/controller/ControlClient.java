@@ -139,13 +139,13 @@ public final class ControlClient implements LoadPreparation {
 
   @Override
   public void yieldToCutover(Runnable onPause) {
-    CutoverPriority.respect(catalog, onPause);
+    catalog.priority().respect(onPause);
   }
 
   @Override
   public Runnable claimPriority() {
-    CutoverPriority.claimForCommit(catalog);
-    return () -> CutoverPriority.releaseAfterCommit(catalog);
+    catalog.priority().claim();
+    return catalog.priority()::release;
   }
 
   @Override

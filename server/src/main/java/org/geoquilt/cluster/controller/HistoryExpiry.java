@@ -81,8 +81,7 @@ final class HistoryExpiry {
 
   private void commit(Function<Snapshot, History> change) {
     try (Lease lease = catalog.openWrite()) {
-      CutoverPriority.update(
-          catalog, lease, head -> new CatalogChange(head.withHistory(change.apply(head))));
+      catalog.update(lease, head -> new CatalogChange(head.withHistory(change.apply(head))));
     }
   }
 

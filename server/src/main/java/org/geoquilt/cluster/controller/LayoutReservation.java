@@ -6,8 +6,8 @@ import org.geoquilt.metadata.Catalog;
 /**
  * A layout that was placed for rows which many loads are still bringing. Any few of those loads
  * look like an imbalance, so while it stands their weights move no tile, and tables that were
- * created since are not compacted. It lasts as long as the write that made it, and like {@link
- * CutoverPriority} it only saves work.
+ * created since are not compacted. It lasts as long as the write that made it, and it only saves
+ * work.
  */
 final class LayoutReservation {
   /** The id of that write's lease. */

@@ -109,7 +109,7 @@ final class LogTrimmer {
     Snapshot seen = catalog.latest();
     if (!trimmed(seen, findings).next().equals(seen)) {
       try (Lease lease = catalog.openWrite()) {
-        CutoverPriority.update(catalog, lease, head -> trimmed(head, findings));
+        catalog.update(lease, head -> trimmed(head, findings));
       }
     }
   }

@@ -61,7 +61,7 @@ final class Reconciler {
   void step() {
     mover.unshare();
     if (pollInterval.isDue(catalog.members().workers().size())) {
-      CutoverPriority.release(catalog);
+      catalog.priority().release();
       collectGarbage(Layout.UNPLACED);
     }
     balancer.watch();
@@ -94,8 +94,6 @@ final class Reconciler {
     boolean deposed = false;
     try {
       if (pollInterval.isDue(catalog.members().workers().size())) {
-        // A gateway may have died with its claim.
-        CutoverPriority.releaseAfterCommit(catalog);
         deposed = !collectGarbage(target);
       }
     } catch (SqlException e) {

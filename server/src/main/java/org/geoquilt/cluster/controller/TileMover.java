@@ -109,9 +109,7 @@ final class TileMover {
    * A new version puts every earlier discard, of any controller, behind the reports that follow.
    */
   private Snapshot begin(Layout target) {
-    return CutoverPriority.update(
-        catalog,
-        term,
+    return catalog.update(term,
         base -> {
           Layout layout =
               base.keptLogs().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
@@ -132,8 +130,7 @@ final class TileMover {
       Snapshot copied = catalog.latest();
       ReplicaReports reports = fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
       Snapshot committed =
-          CutoverPriority.update(
-              catalog, term, base -> cutOver(base, target, reports, copied.version()));
+          catalog.update(term, base -> cutOver(base, target, reports, copied.version()));
       Layout ready =
           Cutover.towards(
               committed.layout(), target, requiredLogs(reports, copied, copied.version()), reports);
@@ -153,7 +150,7 @@ final class TileMover {
     Layout shared = Cutover.shared(before, next);
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined =
-        CutoverPriority.update(catalog, term, base -> new CatalogChange(base.withLayout(shared)));
+        catalog.update(term, base -> new CatalogChange(base.withLayout(shared)));
     ReplicaReports reports = fill(next, joined, joined.keptLogs(), CopyRate.UNLIMITED);
     Function<Snapshot, CatalogChange> decide =
         base -> {
@@ -168,7 +165,7 @@ final class TileMover {
           Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
           return new CatalogChange(base.withLayout(safe), workers);
         };
-    return CutoverPriority.update(catalog, term, decide).layout();
+    return catalog.update(term, decide).layout();
   }
 
   /** A replica that has missed one report may still have history that no other worker has. */
@@ -191,9 +188,7 @@ final class TileMover {
   /** Ends a cutover that a failure, or another controller, has left half done. */
   void unshare() {
     if (catalog.latest().layout().tiles().stream().anyMatch(Cutover::isShared)) {
-      CutoverPriority.update(
-          catalog,
-          term,
+      catalog.update(term,
           base -> new CatalogChange(base.withLayout(Cutover.unshared(base.layout()))));
     }
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.lease;
 
+import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class Leases {
   private static final int MAX_STORED_AT_ONCE = 32;
 
   private final CatalogEntries entries;
+  private final CommitPriority priority;
   private final Queue<Lease> unreleased = new ConcurrentLinkedQueue<>();
 
   /** The deferred leases that are not stored, and whether {@link #maintain} has seen each. */
@@ -40,6 +42,7 @@ public final class Leases {
 
   public Leases(CatalogEntries entries) {
     this.entries = entries;
+    priority = new CommitPriority(entries);
   }
 
   /** See {@code Catalog.ownLoadsAs}. */
@@ -87,7 +90,7 @@ public final class Leases {
 
   /** The first of so many new ids. */
   public long takeIds(long count) {
-    return CatalogEntries.retry(
+    return priority.retry(
         () ->
             Optional.of(counter())
                 .filter(counter -> entries.apply(List.of(advance(counter, count))))
@@ -141,7 +144,7 @@ public final class Leases {
   }
 
   public Lease openWrite(String label, boolean load, int ids) {
-    return CatalogEntries.retry(() -> tryOpen(label, load, ids, Leases::pathsOfWrite));
+    return priority.retry(() -> tryOpen(label, load, ids, Leases::pathsOfWrite));
   }
 
   public Optional<Lease> tryLead(String name) {
