@@ -124,6 +124,7 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [busy-workers-counted-as-failed](busy-workers-counted-as-failed.md)
 - [cancel-is-taken-for-damage](cancel-is-taken-for-damage.md)
 - [catalog-outage-ends-every-session](catalog-outage-ends-every-session.md)
+- [committer-is-deposed-for-a-paused-worker](committer-is-deposed-for-a-paused-worker.md)
 - [controller-that-reaches-no-worker-stays](controller-that-reaches-no-worker-stays.md)
 - [coordinator-disk-hangs](coordinator-disk-hangs.md)
 - [crawling-leader-wins-again](crawling-leader-wins-again.md)
@@ -547,6 +548,7 @@ Memory was counted by rows or messages and not by bytes, a library's loop could 
 - [startup-packet-freezes-gateway](startup-packet-freezes-gateway.md)
 - [statements-that-nothing-stops](statements-that-nothing-stops.md)
 - [strangers-use-up-a-nodes-descriptors](strangers-use-up-a-nodes-descriptors.md)
+- [stray-load-starves-beside-a-feed](stray-load-starves-beside-a-feed.md)
 - [temporary-views-stop-all-definitions](temporary-views-stop-all-definitions.md)
 - [two-idle-users-use-up-the-heap](two-idle-users-use-up-the-heap.md)
 - [users-together-starve-the-others](users-together-starve-the-others.md)

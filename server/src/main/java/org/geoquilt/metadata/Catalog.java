@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.audit.AuditLog;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.entry.CatalogMigration;
+import org.geoquilt.metadata.entry.CommitPriority;
 import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.label.LoadRequest;

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.metadata.entry.CommitPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.audit.AuditLog;
 import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.CommitPriority;
 import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.label.LoadRequest;
@@ -71,20 +71,20 @@ record CatalogCommitter(
 
   Snapshot update(Lease lease, Function<Snapshot, CatalogChange> decide) {
     try (CommitPriority.Race race = new CommitPriority(entries).race()) {
-    return retry(
-        () -> {
-          race.beginAttempt();
-          CatalogEntries.Read<CatalogProto.Root> head = versions.head();
-          Snapshot base = versions.load(head.value()).snapshot();
-          CatalogChange change = decide.apply(base);
-          // An earlier format needs a commit even so, which gives its tables their change logs.
-          if (change.next().equals(base) && !NamespaceUpgrade.isNeededFor(base)) {
-            return Optional.of(base);
-          }
-          return new CommitAttempt(entries, versions, head, change)
-              .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
-              .or(() -> refused(lease, change));
-        });
+      return retry(
+          () -> {
+            race.beginAttempt();
+            CatalogEntries.Read<CatalogProto.Root> head = versions.head();
+            Snapshot base = versions.load(head.value()).snapshot();
+            CatalogChange change = decide.apply(base);
+            // An earlier format needs a commit even so, which gives its tables their change logs.
+            if (change.next().equals(base) && !NamespaceUpgrade.isNeededFor(base)) {
+              return Optional.of(base);
+            }
+            return new CommitAttempt(entries, versions, head, change)
+                .send(lease, List.of(new StoreOperation.Check(lease.path(), StoreOperation.ANY)))
+                .or(() -> refused(lease, change));
+          });
     }
   }
 

@@ -1,12 +1,12 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.metadata.entry.CommitPriority;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.CommitPriority;
 import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.proto.CatalogProto;

@@ -1,6 +1,5 @@
 package org.geoquilt.metadata;
 
-import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.CommitPriority;
 import org.geoquilt.metadata.label.LabelLookup;
 import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.lease.Lease;

@@ -12,8 +12,8 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
 
 /**
- * A gateway whose call to the committer has broken settles the doubt, opens a lease, and commits the
- * load itself. In each step it races the committer's epochs, which here are always quicker.
+ * A gateway whose call to the committer has broken settles the doubt, opens a lease, and commits
+ * the load itself. In each step it races the committer's epochs, which here are always quicker.
  */
 class StarvedWriterTest {
   private static final int MOST_EPOCHS = 20;

@@ -109,7 +109,8 @@ final class TileMover {
    * A new version puts every earlier discard, of any controller, behind the reports that follow.
    */
   private Snapshot begin(Layout target) {
-    return catalog.update(term,
+    return catalog.update(
+        term,
         base -> {
           Layout layout =
               base.keptLogs().isEmpty() ? base.layout() : Cutover.widened(base.layout(), target);
@@ -149,8 +150,7 @@ final class TileMover {
     Layout before = catalog.latest().layout();
     Layout shared = Cutover.shared(before, next);
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
-    Snapshot joined =
-        catalog.update(term, base -> new CatalogChange(base.withLayout(shared)));
+    Snapshot joined = catalog.update(term, base -> new CatalogChange(base.withLayout(shared)));
     ReplicaReports reports = fill(next, joined, joined.keptLogs(), CopyRate.UNLIMITED);
     Function<Snapshot, CatalogChange> decide =
         base -> {
@@ -188,8 +188,8 @@ final class TileMover {
   /** Ends a cutover that a failure, or another controller, has left half done. */
   void unshare() {
     if (catalog.latest().layout().tiles().stream().anyMatch(Cutover::isShared)) {
-      catalog.update(term,
-          base -> new CatalogChange(base.withLayout(Cutover.unshared(base.layout()))));
+      catalog.update(
+          term, base -> new CatalogChange(base.withLayout(Cutover.unshared(base.layout()))));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.health;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -241,12 +242,15 @@ public final class GatewayMonitor {
     }
   }
 
-  /** Returns whether this gateway reaches one of the workers that the other does not. */
+  /**
+   * Returns whether this gateway reaches one of the workers that the other does not. It must do so
+   * before and after the other's attempt, since a worker that has paused meanwhile answers neither.
+   */
   private boolean reachesFewer(String gateway, Set<String> workers) {
     Set<String> reached = reachedAmong(workers);
     return !reached.isEmpty()
         && call(gateway, REACH, new Workers(reached), PROBE_LIMIT, () -> false)
-            .filter(answer -> !answer.names().containsAll(reached))
+            .filter(answer -> !reachedAmong(Sets.difference(reached, answer.names())).isEmpty())
             .isPresent();
   }
 

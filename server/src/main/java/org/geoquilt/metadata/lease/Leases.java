@@ -1,6 +1,5 @@
 package org.geoquilt.metadata.lease;
 
-import org.geoquilt.metadata.entry.CommitPriority;
 import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.function.LongFunction;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.entry.CommitPriority;
 import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
