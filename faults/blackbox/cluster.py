@@ -72,6 +72,9 @@ class Cluster(Nodes):
     def gateway(self, node):
         return f"{self.hosts[node]}:{self.port + list(self.hosts).index(node)}"
 
+    def peer_address(self, node, above=0):
+        return f"{self.hosts[node]}:{self.port + 10 + 4 * list(self.hosts).index(node) + above}"
+
     def disk(self, node):
         return self.directory / "disks" / node
 
@@ -184,25 +187,22 @@ class Cluster(Nodes):
     def _is_cramped(self, node):
         return self.large and node not in GATEWAYS
 
-    def _peer_address(self, node, above=0):
-        return f"{self.hosts[node]}:{self.port + 10 + 4 * list(self.hosts).index(node) + above}"
-
     def _monitor_address(self, worker):
-        return self._peer_address(worker, above=1)
+        return self.peer_address(worker, above=1)
 
     def _arguments(self, node):
         role, number = node.split("-")
         memory, threads = ("256m", "1") if self._is_cramped(node) else ("768m", "2")
         arguments = [role, "--dir", self.disk(node), "--memory", memory, "--threads", threads]
         arguments += ["--certificates", self.certificates / self.hosts[node]] if self.certificates else ["--insecure"]
-        arguments += ["--coordinators", ",".join(map(self._peer_address, COORDINATORS))]
+        arguments += ["--coordinators", ",".join(map(self.peer_address, COORDINATORS))]
         if node in GATEWAYS:
             arguments += ["--port", self.gateway(node).split(":")[1]]
         else:
             arguments += ["--monitor", self._monitor_address(node)]
         if node in COORDINATORS:
             return arguments + ["--number", number, "--password-file", self.directory / "password", *SETTINGS]
-        return arguments + ["--name", node, "--bind", self._peer_address(node)]
+        return arguments + ["--name", node, "--bind", self.peer_address(node)]
 
     def _environment(self, node):
         """Only the wall clock is faked, as when an operator or NTP sets it."""
