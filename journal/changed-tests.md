@@ -658,3 +658,12 @@ A reader who deleted none of them judged baa14c1c and 184e1cbb, and their [list]
 - The cases that stay are as strict. They share the code that mounts a small disk or starts a namespace, with the same sizes and variables, and no verdict has changed.
 - Each of the 146 deleted cases has a row, and each of the 158 tests that the rows name exists and is no expected failure. Five were read beside their cases, and have the same trigger and an exact assertion. The others were not read, and none was run without its fix.
 - Where a case had several scenes, as `key-on-an-added-column-is-not-checked` had, nobody has matched them one by one.
+
+## Cases on the harness of the fault checks
+
+146 cases of `faults/cases` were deleted, since [a test in CI shows each bug](cases-and-their-tests.md). Eight others now get their namespace and small disks from `case.py`, with the same sizes.
+
+`rejoin-beside-a-dead-link-stops-the-cluster` runs on the cluster of `faults/blackbox`, and cuts its link with `faults/network` in place of nftables. Its waits and its demand are the same. The cut is wider, since it also parts the two coordinators' gateways, and the heaps are twice as large.
+Its old and its new form both say `BUG` for release 0.3, with the same status of the restarted coordinator.
+
+`StoredFormatTest` lists the new packages of `metadata`, and so covers the same classes.
