@@ -300,7 +300,7 @@ public final class Catalog implements AutoCloseable {
     return leases.openWrite(label, true, 1);
   }
 
-  /** The same, with a deferred {@link Lease}. It asks the catalog nothing. */
+  /** Opens a client's write with a deferred {@link Lease}, and so asks the catalog nothing. */
   public Lease openLoadLazily(String label) {
     return leases.defer(label);
   }
@@ -310,7 +310,7 @@ public final class Catalog implements AutoCloseable {
     return openWrite(1);
   }
 
-  /** The same, with ids for so many parts; see {@link Lease#newPartId}. */
+  /** Opens a write that is no load, with ids for so many parts; see {@link Lease#newPartId}. */
   public Lease openWrite(int parts) {
     return leases.openWrite(null, false, Math.max(1, parts));
   }

@@ -28,7 +28,7 @@ public record CopyHistory(
     long version,
     long committed,
     List<Start> starts) {
-  /** Of a copy without a catalog. */
+  /** A copy without a catalog has this history. */
   public static final CopyHistory NONE =
       new CopyHistory("", List.of(), false, 0, 0, List.of(Start.CREATION));
 
@@ -76,7 +76,7 @@ public record CopyHistory(
     return new CopyHistory(cluster, recoveries, inDoubt, version, committed, starts);
   }
 
-  /** The same, knowing that the versions up to this one were committed. */
+  /** Returns this history, with the knowledge that the versions up to this one were committed. */
   public CopyHistory committedUpTo(long known) {
     return new CopyHistory(
         cluster,
@@ -87,7 +87,7 @@ public record CopyHistory(
         starts);
   }
 
-  /** The same, knowing what a node has read, if that was of this history. */
+  /** Returns this history, with the knowledge of what a node has read of it, if anything. */
   public CopyHistory witnessedBy(Lineage seen) {
     return isSameLineAs(seen) ? committedUpTo(seen.version()) : this;
   }

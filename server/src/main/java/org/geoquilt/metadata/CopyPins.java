@@ -53,7 +53,7 @@ public final class CopyPins {
    * @param firstOpenId every write with an earlier id has ended in it
    */
   public record Progress(long version, long firstOpenId) {
-    /** Of a copy that has a catalog. */
+    /** The copy must have a catalog. */
     public static Progress of(StoreImage copy) {
       // In this order: a write that has ended by now is in the version that is read next.
       long firstOpenId = Leases.firstOpenId(copy);

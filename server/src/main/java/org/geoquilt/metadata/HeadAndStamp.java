@@ -27,7 +27,7 @@ final class HeadAndStamp {
   private final VersionReader versions;
   private final AtomicLong arrivals = new AtomicLong();
 
-  /** That of the latest arrival, so that it shows all that any earlier caller must see. */
+  /** The latest arrival's result is kept, since it shows all that any earlier caller must see. */
   private final AtomicReference<Result> last = new AtomicReference<>();
 
   HeadAndStamp(MetadataStore store, VersionReader versions) {

@@ -53,7 +53,7 @@ public record CatalogEntries(MetadataStore store) {
   /** Each recent Load, by version. */
   public static final String LOADS = TOP + "/loads";
 
-  /** The same by label, and the entries of the {@code LabelArchive}. */
+  /** This has the recent loads by label, and the entries of the {@code LabelArchive}. */
   public static final String LABELS = TOP + "/labels";
 
   /** Each Member that has joined, by name. */

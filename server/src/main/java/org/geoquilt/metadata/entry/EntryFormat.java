@@ -76,7 +76,7 @@ public final class EntryFormat {
             && versionOf(stored) < VERSION);
   }
 
-  /** The same message in the present format, which earlier releases refuse. */
+  /** Returns the stored message in the present format, which earlier releases refuse. */
   static byte[] inPresentFormat(String path, byte[] stored) {
     return isLegacy(stored) ? upgraded(path, stored) : encode(decode(path, stored, Empty.parser()));
   }

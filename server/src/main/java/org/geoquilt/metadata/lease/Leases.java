@@ -265,7 +265,7 @@ public final class Leases {
     return openWrites().stream().reduce(next, Math::min);
   }
 
-  /** The same, in one server's own copy. */
+  /** Returns the {@link #firstOpenId()} of one server's own copy. */
   public static long firstOpenId(StoreImage copy) {
     long next =
         copy.read(CatalogEntries.IDS)

@@ -71,7 +71,7 @@ public final class Members {
     }
   }
 
-  /** The same as {@link #all}, if that needs no call to the catalog. */
+  /** Returns what {@link #all} does, if that needs no call to the catalog. */
   public Optional<List<Member>> cached() {
     return listed && stale.isEmpty() && !reading.isLocked()
         ? Optional.ofNullable(all)

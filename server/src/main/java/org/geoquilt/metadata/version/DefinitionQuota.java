@@ -39,7 +39,7 @@ public final class DefinitionQuota {
 
   private static final int PER_ELEMENT = 4;
 
-  /** Of each commit, so many are not counted against the rate: all, for ordinary tables. */
+  /** So many characters of a commit do not count against the rate. Ordinary tables have fewer. */
   private static final int FREE_CHARACTERS = 16 << 10;
 
   private static final long BURST_CHARACTERS = 2 * MAX_CHARACTERS;

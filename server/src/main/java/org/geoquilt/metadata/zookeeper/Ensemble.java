@@ -46,7 +46,7 @@ public record Ensemble(List<HostAndPort> addresses) {
     return addresses.stream().map(address -> after(address, 1).toString()).collect(joining(","));
   }
 
-  /** The same, beginning with this one. */
+  /** Returns the {@link #servers}, beginning with this one. */
   public String serversFrom(int number) {
     List<HostAndPort> rotated = new ArrayList<>(addresses);
     Collections.rotate(rotated, 1 - number);

@@ -44,7 +44,7 @@ public final class RejoinRule {
     return decide(self, others, size, Set.of());
   }
 
-  /** The same, where some did not answer and are known, or taken, to hold nothing of use. */
+  /** The excused servers did not answer, and are known, or taken, to hold nothing of use. */
   public static Verdict decide(Report self, List<Report> others, int size, Set<Integer> excused) {
     int quorum = size / 2 + 1;
     List<Integer> voters = others.stream().filter(Report::voting).map(Report::number).toList();

@@ -22,7 +22,7 @@ public final class StoreImage {
     return new LogPosition(epoch, tree.lastProcessedZxid);
   }
 
-  /** Of all its paths and values. */
+  /** Returns about the size of all its paths and values. */
   public long bytes() {
     return tree.cachedApproximateDataSize();
   }

@@ -86,7 +86,7 @@ public final class ZooKeeperStore implements MetadataStore {
     this(servers, false, timeout, certificates);
   }
 
-  /** The same, but preferring the first server if it runs in this process. */
+  /** Starts to connect, and prefers the first server if that runs in this process. */
   public ZooKeeperStore(
       String servers, boolean firstIsOwn, Duration timeout, Optional<Certificates> certificates) {
     this.certificates = certificates;

@@ -193,7 +193,7 @@ public final class DefinitionEdits {
     writes.guard(earlier);
   }
 
-  /** The same, if it renames the table. */
+  /** Acts as {@link #guard} does, but only if the load renames the table. */
   public void guardIfRenamed(Table earlier) {
     writes.guardIfRenamed(earlier);
   }

@@ -164,7 +164,7 @@ public final class Load implements AutoCloseable {
     return parts.replicateForReading();
   }
 
-  /** The same for a statement, which must never see a key twice. It fails with 23505 instead. */
+  /** Returns the {@link #snapshot} for a statement, or fails with 23505 if it has a key twice. */
   public Snapshot snapshotWithUniqueKeys(LoadQueries queries) {
     Snapshot own = snapshot();
     keys.checkBase(own, queries);
@@ -229,7 +229,7 @@ public final class Load implements AutoCloseable {
     committer.sendAhead(target);
   }
 
-  /** The same, with ids that were reserved. */
+  /** Adds rows with ids that {@link #reserveRowIds} has given. */
   public void append(long table, Batch rows, long[] rowIds) {
     sorters.add(
         new PartSorters.Target(table, false),

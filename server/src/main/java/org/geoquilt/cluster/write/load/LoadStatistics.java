@@ -23,7 +23,7 @@ import org.geoquilt.runtime.Backlog;
 
 /** The sketches of the rows that a load adds, which its commit merges into those of the tables. */
 public final class LoadStatistics {
-  /** Of one commit, which must fit into one transaction of the catalog. */
+  /** This bounds one commit's sketches, which must fit into one transaction of the catalog. */
   private static final int MOST_BYTES = 4 << 20;
 
   /** A batch of fewer rows may have such long values that several must not wait in memory. */

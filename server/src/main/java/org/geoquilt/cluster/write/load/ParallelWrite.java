@@ -63,7 +63,7 @@ public final class ParallelWrite implements AutoCloseable {
     before = writes.edit(table);
   }
 
-  /** That of no part, so garbage collection removes its spools once the load has ended. */
+  /** No part has this id, so garbage collection removes its spools once the load has ended. */
   public long id() {
     return id;
   }

@@ -59,7 +59,7 @@ public final class PartSorters implements AutoCloseable {
   /** Whether a failure has cut a change short, so that an open sorter may have lost rows. */
   private boolean torn;
 
-  /** Of the open sorters that have one. None is begun before the first savepoint. */
+  /** These are the open sorters' logs. None is begun before the first savepoint. */
   private final Map<Target, RedoLog> logs = new HashMap<>();
 
   /**
@@ -219,7 +219,7 @@ public final class PartSorters implements AutoCloseable {
     return sampler;
   }
 
-  /** Of the rows that were added since the last call. */
+  /** Returns the sample of the rows that were added since the last call. */
   Sampler takeSampler() {
     sortAnyRows();
     Sampler taken = sampler == null ? new Sampler(1) : sampler;

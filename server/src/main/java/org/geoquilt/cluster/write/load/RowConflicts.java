@@ -39,7 +39,7 @@ final class RowConflicts {
     return current.log().deletedSince(edit.table().log()).intersects(deletedAt(edit.added()));
   }
 
-  /** The same for any table of a write set. */
+  /** Returns whether a conflict is possible in any table of a write set. */
   static boolean arePossible(WriteSet writes, Snapshot head) {
     return writes.edits().stream().anyMatch(edit -> needsCount(edit, head));
   }

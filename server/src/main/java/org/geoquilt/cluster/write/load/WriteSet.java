@@ -297,7 +297,7 @@ public final class WriteSet {
     return next;
   }
 
-  /** Of a snapshot, the abridged logs of the committed rows that the edits leave in it. */
+  /** Returns the abridged logs of the committed rows that the edits leave in a snapshot. */
   List<ChangeLog> keptLogs(Snapshot snapshot) {
     return snapshot.tables().stream()
         .filter(

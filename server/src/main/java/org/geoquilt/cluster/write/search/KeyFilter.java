@@ -170,7 +170,9 @@ public final class KeyFilter {
     return false;
   }
 
-  /** Those of a table's rows whose keys it lacks. The table's pending parts are the load's own. */
+  /**
+   * Returns the table's rows whose keys this filter lacks. Its pending parts are the load's own.
+   */
   public Table unknownAmong(Table table) {
     return read.removeFrom(
         table.withPending(

@@ -83,7 +83,7 @@ public record KeySearch(LoadQueries queries, Snapshot snapshot, Table table, Uni
     return span;
   }
 
-  /** The same of some integers. If all are NULL, the least is above the greatest. */
+  /** Returns the span of some integers. If all are NULL, the least is above the greatest. */
   static LongSummaryStatistics span(Vector values) {
     return IntStream.range(0, values.size())
         .filter(row -> !values.isNull(row))
