@@ -23,3 +23,15 @@ On 96 machines such segments made `land_use` cost 29 ms a task in place of 0.65.
   Both hold only if two spares share about three quarters of a region that is made of one piece from every group. That region would be ten islands.
 - **`work-is-not-equal`** needs all 30 mirrors relieved by two spares, which makes about 30 sets of replicas in place of 21. It would trade 7% of a disk for more variants of every task. With 400 workers one spare changes the mean by a quarter of a percent.
 - **`placement-cuts-too-many-shapes`** asks six regions to cut a quarter of what twenty ranges cut. Borders grow with the square root of the number of regions, so about half is the limit without halos. Rims now complete those shapes at run time, which the test does not count.
+
+## The figures of release 0.5
+
+These are counts of plans at 715b0486, from the marked tests themselves at their full sizes. No limit was changed, and nothing was tried.
+
+| test | figure | limit | what it would take |
+|---|--:|--:|---|
+| `work-is-not-equal`: the fullest of 32 workers over the mean | 1.075 | 1.07 | Ten groups give 1.067 if regions are exactly equal, so either spares relieve every mirror, or regions are levelled to 0.3% |
+| `growth-copies-too-much`: shares that the 33rd worker copies | 7.6 | 2 | A region of islands, as above. The paper figure of 2 leaves out what the other regions pass on when they level |
+| `repair-copies-too-much`: copied over held, for three pairs | 2.01, 2.14, 2.18 | 2 | Incomplete groups, after rollups for each shard |
+| `placement-cuts-too-many-shapes`: parcels cut at 60 workers | 0.700% | 0.656% | Not dealing out cities, which evens the work of a large cluster |
+| the same at 20 workers | 0.283% | 0.164% | Stored halos, which rims replaced |
