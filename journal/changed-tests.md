@@ -667,3 +667,6 @@ A reader who deleted none of them judged baa14c1c and 184e1cbb, and their [list]
 Its old and its new form both say `BUG` for release 0.3, with the same status of the restarted coordinator.
 
 `StoredFormatTest` lists the new packages of `metadata`, and so covers the same classes.
+
+**`HotRegionsTest`** follows [the new rule for moves](moves-only-for-saturation.md). It demands a move after 150 s of saturation where it demanded one after 45 or 90 s, and none for a slight imbalance where it demanded one within four minutes. That is a weaker promise of relief, made on purpose.
+Its windows of time are as narrow as before, and it now also forbids moves for heat that passes or that merges explain. `bench/hot-group` is unchanged.

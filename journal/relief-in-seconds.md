@@ -18,7 +18,7 @@ These are parts of a core, in 50 s of the first two minutes.
 
 ## What changed
 
-[A later entry](two-measures.md#why-the-moves-did-not-help) changed these moves again.
+[A later entry](two-measures.md#why-the-moves-did-not-help) changed these moves again, and [a third](moves-only-for-saturation.md) replaced both delays.
 
 | | before | now |
 |---|---|---|

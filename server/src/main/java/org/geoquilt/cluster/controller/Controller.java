@@ -3,6 +3,7 @@ package org.geoquilt.cluster.controller;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.geoquilt.cluster.health.WorkReport;
 import org.geoquilt.cluster.replication.RemoteReplicas;
+import org.geoquilt.cluster.replication.StaggeredMerges;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.HistoryNotes;
@@ -160,6 +162,12 @@ public final class Controller implements AutoCloseable {
     if (interval.isDue(workers.size() / 4)) {
       WorkReport.Request request =
           new WorkReport.Request(hotRegions.wantsTraces() && Balancer.followsWork(catalog));
+      Map<String, Boolean> merging =
+          fanOut.each(
+              hotRegions.saturatedWorkers(),
+              WorkerFanOut.ANSWER_LIMIT,
+              worker -> StaggeredMerges.isMerging(routes, worker));
+      hotRegions.noteMerging(Maps.filterValues(merging, Boolean::booleanValue).keySet());
       hotRegions.hear(
           catalog.layout(),
           fanOut.each(

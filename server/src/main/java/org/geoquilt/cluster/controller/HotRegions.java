@@ -21,11 +21,11 @@ import org.geoquilt.tiling.sampling.WorkProfile;
  * been too busy for long enough to be worth a move.
  *
  * <p>A set of replicas runs up a debt while its workers are busier than the others, and pays it off
- * while they are not. Shards move when a debt reaches a price. So a gross imbalance is mended
- * sooner than a slight one, and a burst or an idle cluster never. Replicas that all have a crowd of
- * tasks waiting hold up every wide query, so their time counts several times. Each attempt doubles
- * the price for a while, so traffic that wanders cannot keep the shards moving. Thread-safe. See
- * journal/measured-work.md.
+ * while they are not. Shards move when a debt reaches a price, but only off replicas that have also
+ * been saturated for minutes: a move costs a busy cluster more than any imbalance that its workers
+ * can bear. Heat that a large merge explains does not count. Each attempt doubles the price for a
+ * while, so traffic that wanders cannot keep the shards moving. Thread-safe. See
+ * journal/measured-work.md and journal/moves-only-for-saturation.md.
  */
 final class HotRegions {
   /** Replicas run up a debt above this multiple of the mean utilisation. */
@@ -35,25 +35,24 @@ final class HotRegions {
   private static final double PRICE = 8;
 
   /** Tracing begins at these parts of the time and the price. Only sets that far give shards. */
-  private static final double TRACED_TIME = 2.0 / 3;
+  private static final double TRACED_TIME = 5.0 / 6;
 
   private static final double TRACED_DEBT = 0.4;
 
   /** An operator sees replicas as hot from this debt on. */
   private static final double NOTABLE_DEBT = 1;
 
-  /**
-   * One dear statement or a short batch is no reason to move rows, however hot it makes a region.
-   */
-  private static final Duration LEAST_HOT = Duration.ofSeconds(90);
+  /** From this utilisation on, a set of replicas cannot catch up after a burst. */
+  private static final double SATURATED = 0.9;
 
-  /**
-   * Clients without think time always overload some group, so it must be this far above the mean.
-   */
-  private static final double URGENT_LOAD = 1.5;
+  /** The heat that follows a load or a move has been seen to last for 100 s. */
+  private static final Duration LEAST_HOT = Duration.ofSeconds(150);
 
-  /** A second counts so many times for such replicas if they are all overloaded. */
-  private static final double URGENCY = 2;
+  /** A set that has given shards must be saturated for this long again before it gives more. */
+  private static final Duration LEAST_HOT_AGAIN = Duration.ofSeconds(60);
+
+  /** For this long after a large merge, tasks still derive what went with its sources. */
+  private static final Duration AFTER_MERGE = Duration.ofSeconds(30);
 
   private static final Duration LEAST_TRACED = Duration.ofSeconds(8);
 
@@ -77,8 +76,11 @@ final class HotRegions {
   private long settledAt;
   private double tracedSeconds;
 
-  /** For each set, this rises while it is hot, and falls otherwise. A move does not reset it. */
+  /** For each set, this rises while it is saturated, and falls twice as fast otherwise. */
   private final Map<List<String>, Double> hotSeconds = new HashMap<>();
+
+  /** For each worker that was seen in a large merge of late, this is when. */
+  private final Map<String, Long> mergingAt = new HashMap<>();
 
   private double attempts;
   private boolean wasTypical = true;
@@ -92,6 +94,22 @@ final class HotRegions {
   /** Whether the workers should trace their tasks, since a move may soon be due. */
   synchronized boolean wantsTraces() {
     return !hotFor(TRACED_TIME, TRACED_DEBT).isEmpty();
+  }
+
+  /** Returns the workers whose merges matter, because they have been saturated of late. */
+  synchronized List<String> saturatedWorkers() {
+    return hotSeconds.keySet().stream()
+        .filter(set -> hotSeconds.get(set) > 0)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Notes the workers that are in a large merge now. */
+  synchronized void noteMerging(Set<String> workers) {
+    long now = nanos.getAsLong();
+    mergingAt.values().removeIf(seen -> now - seen >= AFTER_MERGE.toNanos());
+    workers.forEach(worker -> mergingAt.put(worker, now));
   }
 
   /** Takes the reports that were asked for under this layout. */
@@ -129,14 +147,20 @@ final class HotRegions {
     hotSeconds.keySet().retainAll(sets);
     for (ReplicaSet set : layout.replicaSets()) {
       double excess = utilisation(set.replicas()) - limit;
-      boolean overloaded =
-          utilisation(set.replicas()) > Math.max(limit, URGENT_LOAD * mean)
-              && set.replicas().stream()
-                  .allMatch(one -> reports.get(one).profile().crowd() > WorkProfile.MOST_CROWD);
-      double counted = overloaded ? URGENCY * seconds : seconds;
-      add(debts, set, counted * excess, 2 * price());
-      add(hotSeconds, set, excess > 0 ? counted : -2 * seconds, 1.5 * LEAST_HOT.toSeconds());
+      add(debts, set, seconds * excess, 2 * price());
+      if (excess <= 0 || !isSaturated(set.replicas(), reports)) {
+        add(hotSeconds, set, -2 * seconds, 1.5 * LEAST_HOT.toSeconds());
+      } else if (set.replicas().stream().noneMatch(mergingAt::containsKey)) {
+        add(hotSeconds, set, seconds, 1.5 * LEAST_HOT.toSeconds());
+      }
     }
+  }
+
+  /** Workers that lose their cores to others have a crowd of tasks at a lower utilisation. */
+  private boolean isSaturated(List<String> replicas, Map<String, WorkReport> reports) {
+    return utilisation(replicas) >= SATURATED
+        || replicas.stream()
+            .allMatch(one -> reports.get(one).profile().crowd() > WorkProfile.MOST_CROWD);
   }
 
   private static void add(
@@ -205,6 +229,8 @@ final class HotRegions {
     stuck = target.equals(current) ? hotWorkers() : Set.of();
     underWay = WorkerHeat.Action.between(current, target);
     attempts++;
+    double most = (double) LEAST_HOT.minus(LEAST_HOT_AGAIN).toSeconds();
+    hotSeconds.replaceAll((_, seconds) -> Math.min(seconds, most));
     forget();
   }
 

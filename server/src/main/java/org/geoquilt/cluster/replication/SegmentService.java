@@ -134,7 +134,8 @@ public final class SegmentService implements AutoCloseable {
             SegmentProtocol.COPY,
             SegmentProtocol.EXPORT_LAYER,
             SegmentProtocol.CHECKPOINT,
-            SegmentProtocol.DISCARD)
+            SegmentProtocol.DISCARD,
+            StaggeredMerges.ASK)
         .forEach(method -> Relay.offer(server, client, method));
   }
 

@@ -8,10 +8,13 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.storage.layer.MergeTurns;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets mirrors take turns at large merges. They hold the same rows, so the same merge falls due on
@@ -39,9 +42,11 @@ public final class StaggeredMerges implements MergeTurns {
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(1);
 
+  private static final Logger LOG = LoggerFactory.getLogger(StaggeredMerges.class);
+
   record Answer(boolean merging) {}
 
-  private static final RpcMethod.Unary<EmptyMessage, Answer> ASK =
+  static final RpcMethod.Unary<EmptyMessage, Answer> ASK =
       new RpcMethod.Unary<>("segment/IsMerging", EmptyMessage.class, Answer.class);
 
   private final BooleanSupplier aMirrorMerges;
@@ -86,6 +91,11 @@ public final class StaggeredMerges implements MergeTurns {
     }
   }
 
+  /** Asks a worker whether it is in a large merge, and throws if it does not answer. */
+  public static boolean isMerging(PeerRoutes routes, String worker) {
+    return routes.call(worker, ASK, new EmptyMessage(), ANSWER_LIMIT).merging();
+  }
+
   boolean isMerging() {
     return claims.get() > 0;
   }
@@ -101,7 +111,13 @@ public final class StaggeredMerges implements MergeTurns {
         return false;
       }
       endWait();
-      return ALWAYS.tryRun(bytes, merge);
+      long began = clock.getAsLong();
+      merge.run();
+      LOG.info(
+          "merged {} MiB in {} ms",
+          bytes >> 20,
+          Duration.ofNanos(clock.getAsLong() - began).toMillis());
+      return true;
     } finally {
       claims.decrementAndGet();
     }

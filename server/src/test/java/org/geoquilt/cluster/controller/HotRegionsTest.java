@@ -3,6 +3,7 @@ package org.geoquilt.cluster.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ class HotRegionsTest {
   private final HotRegions regions = new HotRegions(() -> nanos);
   private double crowd;
   private Set<String> cold = Set.of();
+  private Set<String> merging = Set.of();
   private Set<String> silent = Set.of();
 
   /** Returns the seconds after which a move is due, or else the limit. */
@@ -54,6 +56,7 @@ class HotRegionsTest {
                         cold.contains(worker));
                   }));
       reports.keySet().removeAll(silent);
+      regions.noteMerging(Sets.intersection(merging, Set.copyOf(regions.saturatedWorkers())));
       regions.hear(layout, reports);
     }
     return seconds;
@@ -64,20 +67,41 @@ class HotRegionsTest {
     run(0, 0, 60);
     assertThat(regions.wantsTraces()).isFalse();
 
-    assertThat(run(0.9, 0.01, 70)).isEqualTo(70);
+    assertThat(run(0.95, 0.01, 130)).isEqualTo(130);
     assertThat(regions.wantsTraces()).isTrue();
     assertThat(regions.heat().actions()).containsOnlyKeys(hot);
-    assertThat(run(0.9, 0.01, HOUR)).isBetween(20, 24);
+    assertThat(run(0.95, 0.01, HOUR)).isBetween(20, 24);
     regions.begin(layout, layout);
-    assertThat(run(0.9, 0.01, HOUR)).as("a correction").isBetween(40, 50);
+    assertThat(run(0.95, 0.01, HOUR)).as("a correction").isBetween(60, 64);
   }
 
   @Test
-  void testOverloadedRegionIsRelievedWithinSeconds() {
+  void testCrowdedRegionIsRelievedThoughItsCoresAreShared() {
     run(0, 0, 60);
     crowd = 30;
 
-    assertThat(run(1, 0.3, HOUR)).isBetween(42, 50);
+    assertThat(run(0.8, 0.3, HOUR)).isBetween(150, 154);
+  }
+
+  @Test
+  void testOverloadThatPassesWithinTwoMinutesMovesNothing() {
+    crowd = 30;
+    for (int spell = 0; spell < 20; spell++) {
+      assertThat(run(1, 0.3, 120) + run(0.5, 0.4, 120)).isEqualTo(240);
+    }
+  }
+
+  @Test
+  void testHeatOfMergesDoesNotCount() {
+    run(0, 0, 60);
+    crowd = 30;
+    for (String mirror : hot) {
+      merging = Set.of(mirror);
+      assertThat(run(1, 0.3, 100)).isEqualTo(100);
+    }
+    merging = Set.of();
+
+    assertThat(run(1, 0.3, HOUR)).as("if it outlasts them").isBetween(170, 180);
   }
 
   @Test
@@ -101,17 +125,19 @@ class HotRegionsTest {
   @Test
   void testOneLateReportDelaysAMoveOnlyByItself() {
     run(0, 0, 60);
-    assertThat(run(0.9, 0.01, 86)).isEqualTo(86);
+    assertThat(run(0.95, 0.01, 146)).isEqualTo(146);
     silent = Set.of(hot.getFirst());
-    run(0.9, 0.01, POLL_SECONDS);
+    run(0.95, 0.01, POLL_SECONDS);
     silent = Set.of();
 
-    assertThat(run(0.9, 0.01, HOUR)).isLessThan(8);
+    assertThat(run(0.95, 0.01, HOUR)).isLessThan(8);
   }
 
   @Test
-  void testSlightImbalanceTakesMinutes() {
-    assertThat(run(0.6, 0.46, HOUR)).isBetween(60, 240);
+  void testBusiestRegionStaysWhileItKeepsUp() {
+    crowd = 2;
+    assertThat(run(0.85, 0.4, HOUR)).isEqualTo(HOUR);
+    assertThat(regions.wantsTraces()).isFalse();
   }
 
   @Test
