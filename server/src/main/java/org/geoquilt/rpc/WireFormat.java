@@ -36,10 +36,13 @@ final class WireFormat {
    */
   private static final int PROTOCOL = 6;
 
-  /** Shared by all the process's connections: one daemon thread for every eight processors. */
+  /**
+   * Shared by all the process's connections: one daemon thread for every two processors, and at most
+   * eight. A loop writes to its peers one after another, and a gateway calls hundreds at once.
+   */
   static final EventLoopGroup EVENT_LOOPS =
       new NioEventLoopGroup(
-          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8), eventLoopThreads());
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8), eventLoopThreads());
 
   private static final int PAGE_BYTES = 8192;
 
