@@ -24,7 +24,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [from points to totals](points-to-totals.md), [crossings](crossings.md), [kept functions](kept-functions.md).
 - **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
   [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md),
-  [overload](overload.md), [the dress rehearsal](dress-rehearsal.md), [the ahead-of-time cache](ahead-of-time-cache.md), [staggered merges](staggered-merges.md).
+  [overload](overload.md), [beside a runaway query](beside-a-runaway.md), [the dress rehearsal](dress-rehearsal.md), [the ahead-of-time cache](ahead-of-time-cache.md), [staggered merges](staggered-merges.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
   [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md), [spellings of joins](spellings-of-joins.md).

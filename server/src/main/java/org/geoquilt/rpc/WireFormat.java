@@ -37,8 +37,8 @@ final class WireFormat {
   private static final int PROTOCOL = 6;
 
   /**
-   * Shared by all the process's connections: one daemon thread for every two processors, and at most
-   * eight. A loop writes to its peers one after another, and a gateway calls hundreds at once.
+   * Shared by all the process's connections: one daemon thread for every two processors, and at
+   * most eight. A loop writes to its peers one after another, and a gateway calls hundreds at once.
    */
   static final EventLoopGroup EVENT_LOOPS =
       new NioEventLoopGroup(

@@ -228,6 +228,28 @@ class FairQueueTest {
   }
 
   @Test
+  void testRunawayQueryGetsNoMoreThanLaterLargeOnes() {
+    Job runaway = submit("a", ENDLESS);
+    run(20_000);
+    int before = runaway.had;
+    IntStream.range(0, 2).forEach(_ -> loop("a", _ -> 400, false, new ArrayList<>()));
+    List<Job> large = IntStream.range(0, 8).mapToObj(_ -> submit("a", 2000)).toList();
+    large.forEach(this::millisUntilDone);
+
+    assertThat(runaway.had - before).isBetween(1000, 4000);
+  }
+
+  @Test
+  void testManySmallLongQueriesLeaveALargeOneTheReservedThird() {
+    loop("a", _ -> 3, false, new ArrayList<>());
+    run(1000);
+    Job large = submit("a", 4000, false, 4000 * MILLI);
+    IntStream.range(0, 6).forEach(_ -> loop("a", _ -> 100, false, new ArrayList<>()));
+
+    assertThat(millisUntilDone(large)).isLessThan(13 * 4000);
+  }
+
+  @Test
   void testLargerNewcomersDoNotShutOutTheEldest() {
     Job eldest = submit("a", ENDLESS, false, FairQueue.MOST_LONG);
     eldest.reserved = 100_000;
