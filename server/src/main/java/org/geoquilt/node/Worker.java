@@ -94,6 +94,11 @@ public final class Worker {
                 tasks,
                 node.client(),
                 node.catalog()::latest));
+    node.metrics()
+        .gauge(
+            "rims_prefetched_version",
+            "The version for which it has last copied shapes beyond its border before any query.",
+            warmUp::versionOfRims);
     node.repeatRarely("save indexes", SWEEP_PAUSE, warmUp::saveIndexes);
     node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp))
         .hurryMovesWhile(tasks::isOverloaded);

@@ -167,9 +167,9 @@ public final class RemoteProber {
       return;
     }
     long side = ((JoinSide.IndexedSide) edge.side()).scan().table();
-    tasks.wantInRim(side, () -> missed.union(reach.border(false)));
+    tasks.wantInRim(side, () -> missed.union(reach.border().keys(false)));
     if (Arrays.stream(nearby).anyMatch(probe -> probes.form(probe) == SpatialForm.GIANT)) {
-      tasks.wantInRim(probes.stored.table.id, () -> missed.union(reach.border(true)));
+      tasks.wantInRim(probes.stored.table.id, () -> missed.union(reach.border().keys(true)));
     }
   }
 

@@ -164,6 +164,17 @@ public final class DerivedDataCache {
     return type.cast(paid.get(new Key(identity(segment), what)));
   }
 
+  /** Notes that guesses may have paid for the present values, and no query may want them. */
+  public void beginProbation() {
+    paid.beginProbation();
+  }
+
+  /** Drops the paid values that have not been used since {@link #beginProbation}. */
+  public synchronized void endProbation() {
+    paid.endProbation();
+    divideRoom();
+  }
+
   private long paidLimit() {
     return (long) (PAID_SHARE * (heapLimit - indexBytesBound));
   }

@@ -1,9 +1,12 @@
 package org.geoquilt.operator.memory;
 
 import java.lang.ref.SoftReference;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,11 +17,16 @@ final class LruValues<K> {
   private record Entry(SoftReference<Object> value, long bytes) {}
 
   private final SequencedMap<K, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The keys that have not been used since {@link #beginProbation}. */
+  private final Set<K> onProbation = new HashSet<>();
+
   private long bytes;
   private long evictions;
 
   /** Returns null if it has no such value. */
   synchronized Object get(K key) {
+    endProbationOf(key);
     Entry entry = entries.get(key);
     return entry == null ? null : entry.value.get();
   }
@@ -34,8 +42,25 @@ final class LruValues<K> {
   }
 
   synchronized void remove(K key) {
+    endProbationOf(key);
     Entry old = entries.remove(key);
     bytes -= old == null ? 0 : old.bytes;
+  }
+
+  synchronized void beginProbation() {
+    onProbation.clear();
+    onProbation.addAll(entries.keySet());
+  }
+
+  private void endProbationOf(K key) {
+    if (!onProbation.isEmpty()) {
+      onProbation.remove(key);
+    }
+  }
+
+  /** Removes the values that have not been used since {@link #beginProbation}. */
+  synchronized void endProbation() {
+    List.copyOf(onProbation).forEach(this::remove);
   }
 
   /** Also forgets the values that the collector has taken. */

@@ -98,6 +98,20 @@ class DerivedDataCacheTest {
   }
 
   @Test
+  void testProbationDropsOnlyThePaidValuesThatNobodyUsed() {
+    DerivedDataCache cache = new DerivedDataCache(HEAP, DISK, NEVER_IDLE);
+    List.of("read", "replaced", "unused").forEach(name -> cache.keepPaid(segment, name, name, 1));
+    cache.beginProbation();
+    cache.paid(segment, "read", String.class);
+    List.of("replaced", "new").forEach(name -> cache.keepPaid(segment, name, name, 1));
+    cache.endProbation();
+
+    assertThat(List.of("read", "replaced", "unused", "new"))
+        .map(name -> cache.paid(segment, name, String.class))
+        .containsExactly("read", "replaced", null, "new");
+  }
+
+  @Test
   void indexesInUseKeepTheirBlocksThroughACyclicScan() {
     DerivedDataCache cache = new DerivedDataCache(HEAP, DISK, NEVER_IDLE);
     List<Tier> tiers =

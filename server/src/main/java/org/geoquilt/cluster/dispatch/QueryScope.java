@@ -219,7 +219,7 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   }
 
   @Override
-  public final List<KeyRanges> divide(KeyRanges ranges) {
+  public List<KeyRanges> divide(KeyRanges ranges) {
     Division division = newRouting(isNarrow(ranges)).divide(ranges);
     lastDivision.clear();
     division.shares().forEach((worker, share) -> lastDivision.put(share, worker));

@@ -8,6 +8,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
@@ -107,8 +108,13 @@ final class IndexPrebuilder {
     }
   }
 
-  /** Goes on until the checkpoint throws. {@code busy} says whether queries want the cores. */
-  void keepWarm(BooleanSupplier busy, Runnable checkpoint) {
+  /**
+   * Goes on until the checkpoint throws.
+   *
+   * @param busy says whether queries want the cores
+   * @param afterGlance is told every second or so whether the indexes have just been built
+   */
+  void keepWarm(BooleanSupplier busy, Runnable checkpoint, Consumer<Boolean> afterGlance) {
     long bytes = 0;
     int glances = 0;
     while (true) {
@@ -120,9 +126,11 @@ final class IndexPrebuilder {
       }
       boolean looks = Integer.bitCount(glances) == 1;
       Runnable pause = new BackgroundThrottle(busy, RESTS_WHILE_BUSY);
-      if (glances <= LAST_LOOK && (!looks || buildWhileCalm(pause, checkpoint))) {
+      boolean built = looks && glances <= LAST_LOOK && buildWhileCalm(pause, checkpoint);
+      if (glances <= LAST_LOOK && (!looks || built)) {
         glances++;
       }
+      afterGlance.accept(built);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.storage.Segment;
 
@@ -21,6 +22,8 @@ record LikelyJoins(List<Segment> segments, List<Segment> shapes) {
 
   private static final int MOST_ROWS_OF_SELF_JOIN = 1 << 18;
 
+  private static final int MOST_SIDE_ROWS_A_PROBE = 10;
+
   /** A segment is likely to be merged unless it has so many times the rows of any at its keys. */
   private static final int LEAST_LEAD = 3;
 
@@ -36,6 +39,25 @@ record LikelyJoins(List<Segment> segments, List<Segment> shapes) {
   /** In a self-join each shape meets all its neighbours, so a large one is the dearest guess. */
   static boolean isLikely(Segment probes, Segment shapes) {
     return !probes.equals(shapes) || shapes.ownRows() <= MOST_ROWS_OF_SELF_JOIN;
+  }
+
+  /**
+   * Whether one table's shapes are likely to probe another's. If they are far fewer, the other's
+   * rim would be large, and would save few remote probes.
+   */
+  static boolean isLikely(Table probes, Table side) {
+    return side.rows() <= MOST_SIDE_ROWS_A_PROBE * probes.rows()
+        && probes.geometry().srids().equals(side.geometry().srids());
+  }
+
+  /** Tells apart the snapshots whose {@link #largest} tables are different ones. */
+  static List<Long> storagesOf(Snapshot snapshot) {
+    return largest(snapshot.tables()).map(table -> table.log().storage()).sorted().toList();
+  }
+
+  /** Returns those of the {@link #largest} tables that have shapes, in the same order. */
+  static List<Table> ofShapes(List<Table> tables) {
+    return largest(tables).filter(table -> !table.geometry().isMostlyPoints()).toList();
   }
 
   /** Returns the spatial tables that count, the largest first. */

@@ -11,7 +11,6 @@ import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcException;
-import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * and derives whatever they would: indexes, ordered copies, rollups, prepared shapes and rims.
  */
 record Rehearsal(
-    TaskService tasks, SegmentStore store, Supplier<Snapshot> snapshot, KeyRanges keys) {
+    TaskService tasks, TaskService.WarmUp kind, Supplier<Snapshot> snapshot, KeyRanges keys) {
   private static final Duration TASK_LIMIT = Duration.ofSeconds(5);
 
   /** A plan that took this long to fail is not tried again. */
@@ -41,7 +40,7 @@ record Rehearsal(
           checkpoint.run();
           long began = System.nanoTime();
           try {
-            tasks.runWarmUpTask(store, current, plan, keys, TASK_LIMIT);
+            tasks.runWarmUpTask(kind, current, plan, keys, TASK_LIMIT);
             completed++;
           } catch (IllegalStateException | RpcException e) {
             lastFailure = ", the last for " + Throwables.getRootCause(e);

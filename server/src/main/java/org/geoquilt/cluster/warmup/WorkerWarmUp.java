@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -40,8 +39,9 @@ import org.slf4j.LoggerFactory;
  * Decides when a worker warms up, and for how long: after its start, before a bulk load is
  * acknowledged, and before a move is cut over. Each time it builds the likely indexes, and then
  * rehearses: it runs tasks on its own rows, and discards their output. Those are the tasks that its
- * mirrors have lately run, or else made-up ones. Compiling before there are rows is the job of the
- * node's dress rehearsal. Thread-safe. See journal/warm-starts.md.
+ * mirrors have lately run, or else made-up ones. {@link BackgroundWarmUp} does the rest. Compiling
+ * before there are rows is the job of the node's dress rehearsal. Thread-safe. See
+ * journal/warm-starts.md.
  */
 public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   /**
@@ -99,6 +99,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final RpcClient rpc;
   private final Supplier<Snapshot> latest;
   private final IndexPrebuilder prebuilder;
+  private final RimPrefetch rims;
+  private final Guesses guesses;
+  private final BackgroundWarmUp unawaited;
   private final StoredIndexes indexes;
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
@@ -122,6 +125,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     this.rpc = rpc;
     this.latest = latest;
     prebuilder = new IndexPrebuilder(worker, store, memory.cache(), latest, tasks.rims()::segments);
+    rims = new RimPrefetch(store, tasks.rims(), memory.cache());
+    guesses = new Guesses(tasks, store, memory.cache());
+    unawaited = new BackgroundWarmUp(tasks, store, rims, guesses, latest, this::ownKeys);
     indexes =
         new StoredIndexes(new CacheFiles(home.resolve("indexes"), BuildFingerprint.get()), memory);
     store.afterMerging(prebuilder::afterMerging);
@@ -162,6 +168,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return joinsTraffic;
   }
 
+  /** Returns the catalog's version for which it has last copied the likely rims, or 0. */
+  public long versionOfRims() {
+    return rims.version();
+  }
+
   /** To be called now and then: writes the indexes that have grown, and deletes obsolete ones. */
   public void saveIndexes() {
     try (SegmentRefs refs = store.newRefs()) {
@@ -178,7 +189,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
         () -> {
           first.run();
           if (enabled) {
-            attempt("indexing", () -> prebuilder.keepWarm(tasks::isBusy, this::requireOpen));
+            attempt(
+                "indexing",
+                () -> prebuilder.keepWarm(tasks::isBusy, this::requireOpen, this::afterGlance));
           }
         };
     if (!closed) {
@@ -197,15 +210,13 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     LOG.info("ready for queries after {} ms", millisSince(began));
     if (enabled && !joinsTraffic) {
       LockSupport.parkNanos(closed ? 0 : START_OF_TRAFFIC.toNanos());
-      attempt(
-          "rehearsing",
-          () -> indexAndRehearse(latest.get(), ownKeys(latest.get()), List.of(), untilAsked()));
     }
   }
 
-  /** Returns a checkpoint that throws once the worker has had a real task. */
-  private Runnable untilAsked() {
-    return until(LIMIT, () -> require(tasks.cpu().isZero(), "queries need the worker"));
+  private void afterGlance(boolean hasIndexed) {
+    attempt(
+        "warming up",
+        () -> unawaited.glance(hasIndexed, isNew() && !joinsTraffic, this::requireOpen));
   }
 
   private void loadIndexes(Runnable checkpoint) {
@@ -234,6 +245,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     }
     Runnable checkpoint = until(LIMIT, unneeded);
     prebuilder.buildAll(latest.get(), checkpoint);
+    attempt("copying rims", () -> rims.run(latest.get(), checkpoint));
     replay(plans, latest, ownKeys(latest.get()), checkpoint);
   }
 
@@ -246,6 +258,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
           Snapshot snapshot = latest.get();
           indexAndRehearse(snapshot, ownKeys(snapshot), List.of(), paced);
         });
+    unawaited.noteLoad();
   }
 
   @Override
@@ -286,7 +299,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       long stored = store.bytes();
       long millis = 1000 * (stored - guessedBytes.getAndSet(stored)) / BYTES_FOR_A_SECOND;
       Duration limit = Comparators.min(Duration.ofMillis(millis), GUESSING_LIMIT);
-      guess(snapshot, keys, until(limit, checkpoint));
+      guesses.run(snapshot, keys, until(limit, checkpoint));
     }
   }
 
@@ -304,7 +317,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
               caller.run();
               throttle.run();
             });
-    attempt("rehearsing", () -> step.accept(checkpoint));
+    unawaited.pauseFor(() -> attempt("rehearsing", () -> step.accept(checkpoint)));
     if (isNew()) {
       tasks.slowStart().release(System.nanoTime());
     }
@@ -319,19 +332,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private void replay(
       List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
     joinsTraffic = true;
-    new Rehearsal(tasks, store, snapshot, keys)
+    new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, snapshot, keys)
         .run(
             () -> plans,
             isNew() ? ROUNDS_TO_COMPILE : ROUNDS_TO_DERIVE,
             until(REPLAY_LIMIT, checkpoint));
-  }
-
-  private void guess(Snapshot snapshot, KeyRanges keys, Runnable checkpoint) {
-    try (SegmentRefs refs = store.newRefs()) {
-      LikelyQueries queries = LikelyQueries.of(snapshot, refs, new SplittableRandom(1));
-      new Rehearsal(tasks, store, () -> snapshot, keys)
-          .run(queries::tasks, ROUNDS_TO_COMPILE, checkpoint);
-    }
   }
 
   private KeyRanges ownKeys(Snapshot snapshot) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -23,12 +24,13 @@ import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.layer.Rim;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.tiling.Layout;
 
 /**
  * Ghost cells, on demand: a worker's copies of the shapes just beyond its border. Keys that its
- * tasks have asked a neighbour about twice are copied in the background. From then on the worker
- * fetches each change at those keys once, when the first task needs it. See journal/rims.md.
- * Thread-safe.
+ * tasks have asked a neighbour about twice are copied in the background, and a warm-up copies those
+ * that they are likely to ask about. From then on the worker fetches each change at those keys
+ * once, when the first task needs it. See journal/rims.md. Thread-safe.
  */
 public final class RimCache {
   /** How often {@link #refresh} is to be called. */
@@ -97,19 +99,53 @@ public final class RimCache {
   /** Notes that a task had to ask another worker about a table at these keys. */
   void noteMiss(ChangeLog log, KeyRanges keys) {
     if (source != null && log.version() > log.floor() && !keys.isEmpty()) {
-      tables
-          .computeIfAbsent(
-              new History(log),
-              _ ->
-                  new TableRim(
-                      log,
-                      after -> store.layers().changesAfter(log.storage(), after),
-                      store.spools().scratch(),
-                      source,
-                      () -> MOST_BYTES - bytes(),
-                      this::carryIndexes))
-          .noteMiss(log, keys);
+      rimOf(log).noteMiss(log, keys);
     }
+  }
+
+  /**
+   * Copies a table's rows at some keys now, before any task has asked. Such guesses leave half of
+   * the room to the keys that tasks miss. The checkpoint may pause, or throw to stop.
+   */
+  public void copyAhead(ChangeLog log, KeyRanges keys, Runnable checkpoint) {
+    long room = MOST_BYTES / 2 - bytes();
+    if (source != null && log.version() > log.floor() && !keys.isEmpty() && room > 0) {
+      // A worker learns who its neighbours are only when it has to ask them.
+      Layout _ = dispatcher.directory().refreshLayout();
+      rimOf(log).copyAhead(log, keys, room, checkpoint);
+    }
+  }
+
+  private TableRim rimOf(ChangeLog log) {
+    return tables.computeIfAbsent(
+        new History(log),
+        _ ->
+            new TableRim(
+                log,
+                after -> store.layers().changesAfter(log.storage(), after),
+                store.spools().scratch(),
+                source,
+                () -> MOST_BYTES - bytes(),
+                this::carryIndexes));
+  }
+
+  /** Makes room, by dropping the rims of tables that have gone. */
+  public void forgetAllBut(List<ChangeLog> logs) {
+    List<History> present = logs.stream().map(History::new).toList();
+    tables.forEach(
+        (history, table) -> {
+          if (!present.contains(history) && tables.remove(history, table)) {
+            table.close();
+          }
+        });
+  }
+
+  /** Counts the rims of these tables as used just now. */
+  public void keep(List<ChangeLog> logs) {
+    logs.stream()
+        .map(log -> tables.get(new History(log)))
+        .filter(Objects::nonNull)
+        .forEach(table -> table.usedAt = System.nanoTime());
   }
 
   /** Copies the keys that are wanted, and forgets the tables that are not. For one thread. */
@@ -138,6 +174,12 @@ public final class RimCache {
   /** Returns the copies' segments of rows, as joins read them. */
   public List<Segment> segments() {
     return tables.values().stream().flatMap(table -> strataOf(table.rows()).stream()).toList();
+  }
+
+  /** Returns those of one table. */
+  public List<Segment> segments(ChangeLog log) {
+    TableRim table = tables.get(new History(log));
+    return table == null ? List.of() : strataOf(table.rows());
   }
 
   private static List<Segment> strataOf(List<SegmentFile> files) {

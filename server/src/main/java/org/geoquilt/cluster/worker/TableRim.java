@@ -74,6 +74,9 @@ final class TableRim {
   /** Whoever changes the rim's rows or keys holds it. */
   private final ReentrantLock updating = new ReentrantLock();
 
+  /** Whoever adds keys or folds the layers holds it throughout, and takes it first. */
+  private final ReentrantLock growing = new ReentrantLock();
+
   private volatile View lastView;
   volatile long usedAt = System.nanoTime();
 
@@ -229,11 +232,37 @@ final class TableRim {
     resting = resting.union(keys);
   }
 
-  /** Copies the keys that have been missed twice, and merges the layers. For one thread. */
+  /**
+   * Copies keys that no task has missed yet, in so many bytes at most, and merges the layers. Keys
+   * that cannot be copied are left to the tasks. The checkpoint is passed before each neighbour.
+   */
+  void copyAhead(ChangeLog log, KeyRanges keys, long mostBytes, Runnable checkpoint) {
+    hear(log);
+    usedAt = System.nanoTime();
+    growing.lock();
+    try {
+      KeyRanges _ = addKeys(keys.minus(rim.get().keys()), mostBytes, checkpoint);
+      fold();
+    } finally {
+      growing.unlock();
+    }
+  }
+
+  /** Copies the keys that have been missed twice, and merges the layers. */
   void refresh() {
+    if (growing.tryLock()) {
+      try {
+        refreshAlone();
+      } finally {
+        growing.unlock();
+      }
+    }
+  }
+
+  private void refreshAlone() {
     KeyRanges missed = takeWanted();
     if (!missed.isEmpty()) {
-      addKeys(missed.minus(rim.get().keys()));
+      rest(addKeys(missed.minus(rim.get().keys()), room.getAsLong(), () -> {}));
     }
     if (rim.get().isMostlyDead()) {
       close();
@@ -273,18 +302,24 @@ final class TableRim {
     }
   }
 
-  /** No query waits for the large copies, so only their last step excludes other updates. */
-  private void addKeys(KeyRanges missing) {
+  /**
+   * Returns the keys that could not be copied. No query waits for the large copies, so only their
+   * last step excludes other updates.
+   */
+  private KeyRanges addKeys(KeyRanges missing, long mostBytes, Runnable checkpoint) {
     ChangeLog log = newestLog();
     List<Rim.Copy> copies = new ArrayList<>();
-    long left = room.getAsLong();
+    KeyRanges failed = KeyRanges.NONE;
+    long left = mostBytes;
     for (ReplicaSet set : source.neighbours(KeyRanges.ALL)) {
       KeyRanges share = missing.intersection(log.footprint()).intersection(set.keys());
       if (!share.isEmpty()) {
+        checkpoint.run();
         KeyRanges around = share.coarsen(RANGES_OF_A_COPY).intersection(log.footprint());
         KeyRanges keys = around.intersection(set.keys()).minus(rim.get().keys());
         Optional<Rim.Copy> copy = source.copy(set.replicas(), log, log.floor(), keys, left);
-        copy.ifPresentOrElse(copies::add, () -> rest(share));
+        copy.ifPresent(copies::add);
+        failed = copy.isPresent() ? failed : failed.union(share);
         LOG.info(
             "the rim of table {} has {} KiB, and {} from {}",
             storage,
@@ -294,10 +329,13 @@ final class TableRim {
         left -= copy.map(made -> made.layer().bytes()).orElse(0L);
       }
     }
-    if (copies.isEmpty()) {
-      return;
+    if (!copies.isEmpty()) {
+      add(Rim.of(copies, log.version(), new RimLayer.Merger(log, scratch)));
     }
-    Rim copied = Rim.of(copies, log.version(), new RimLayer.Merger(log, scratch));
+    return failed;
+  }
+
+  private void add(Rim copied) {
     update(
         known -> {
           ChangeLog newest = newestLog();

@@ -48,8 +48,16 @@ public final class TaskService {
   /** One query's budget on this worker, and how many of its tasks are here. */
   private record QueryMemory(MemoryBudget memory, int tasks) {}
 
-  /** The rows that a task reads, and the queue that it waits in and is accounted to. */
-  private record Environment(SegmentStore store, TaskScheduler scheduler) {}
+  /** Where the plan of a warm-up's task comes from. */
+  public enum WarmUp {
+    /** Another worker has run it. It runs as it did there. */
+    REPLAYED,
+    /** It is a guess. So it fails rather than ask a neighbour, and when a real task arrives. */
+    MADE_UP
+  }
+
+  /** A warm-up's task, whose caller waits for the end. */
+  private record Running(WarmUp kind, CompletableFuture<Void> end) {}
 
   public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
 
@@ -68,7 +76,7 @@ public final class TaskService {
 
   private final SlowStart slowStart = new SlowStart();
   private final RecentTasks recent = new RecentTasks();
-  private final Map<Long, Environment> warmUps = new ConcurrentHashMap<>();
+  private final Map<Long, Running> warmUps = new ConcurrentHashMap<>();
   private final Supplier<TaskScheduler> warmUpScheduler;
   private volatile boolean keepsSpools = true;
 
@@ -170,11 +178,11 @@ public final class TaskService {
   }
 
   /**
-   * Sends this worker a task over the rows of any store, by the way that all tasks come, and
-   * discards its output. It counts as no work here. Throws unless it completes within the limit.
+   * Sends this worker a task by the way that all tasks come, and discards its output. It counts as
+   * no work here. Throws unless it completes within the limit.
    */
   public void runWarmUpTask(
-      SegmentStore rows, Snapshot snapshot, Plan plan, KeyRanges ranges, Duration limit) {
+      WarmUp kind, Snapshot snapshot, Plan plan, KeyRanges ranges, Duration limit) {
     long query = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
     Map<Long, byte[]> tables = new HashMap<>();
     for (long id : ReferencedTables.of(plan)) {
@@ -200,11 +208,12 @@ public final class TaskService {
             false,
             RoutingOptions.USUAL,
             Set.of());
-    warmUps.put(query, new Environment(rows, warmUpScheduler.get()));
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    warmUps.put(query, new Running(kind, end));
     try (OutgoingCall<Task, TaskReply> call =
         dispatcher.rpc().open(dispatcher.node(), Task.RUN, task)) {
       Uninterruptibles.getUninterruptibly(
-          CompletableFuture.runAsync(() -> discardOutput(call), Thread::startVirtualThread), limit);
+          end.completeAsync(() -> discardOutput(call), Thread::startVirtualThread), limit);
     } catch (ExecutionException | TimeoutException e) {
       throw new IllegalStateException(e);
     } finally {
@@ -212,7 +221,7 @@ public final class TaskService {
     }
   }
 
-  private static void discardOutput(OutgoingCall<Task, TaskReply> call) {
+  private static Void discardOutput(OutgoingCall<Task, TaskReply> call) {
     BatchAssembler batches = new BatchAssembler();
     for (TaskReply reply = call.next(); reply != null; reply = call.next()) {
       batches.add(reply).forEach(RecordCodec.of(Batch.class)::decode);
@@ -224,24 +233,38 @@ public final class TaskService {
                 : reply.ending().outcome().getClass().getSimpleName());
       }
     }
+    return null;
+  }
+
+  private void stopMadeUpTasks() {
+    for (Running running : warmUps.values()) {
+      if (running.kind == WarmUp.MADE_UP) {
+        running.end.cancel(false);
+      }
+    }
   }
 
   private void queue(Task task, IncomingCall<Task, TaskReply> call) {
     dispatcher.peers().heardOf(task.unreached());
-    Environment environment = warmUps.getOrDefault(task.query(), new Environment(store, scheduler));
-    TaskScheduler.TaskHandle handle = environment.scheduler.newHandle(task.expectedMillis());
+    Running warmUp = warmUps.get(task.query());
+    if (warmUp == null) {
+      stopMadeUpTasks();
+    }
+    TaskScheduler.TaskHandle handle =
+        (warmUp == null ? scheduler : warmUpScheduler.get()).newHandle(task.expectedMillis());
     WorkerScope scope =
         new WorkerScope(
             dispatcher,
             task,
             call::send,
             handle,
-            environment.store.newRefs(),
-            environment.store.equals(store)
-                ? rims
-                : new RimCache(environment.store, dispatcher, memory.cache()),
+            store.newRefs(),
+            rims,
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
+    if (warmUp != null && warmUp.kind == WarmUp.MADE_UP) {
+      scope.askNoNeighbour();
+    }
     TaskClaim claim =
         new TaskClaim(
             task.principal().user(),

@@ -17,6 +17,8 @@ import org.geoquilt.cluster.dispatch.ResourceUsage;
 import org.geoquilt.cluster.dispatch.Task;
 import org.geoquilt.cluster.dispatch.TaskReply;
 import org.geoquilt.cluster.health.ClusterDirectory;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.WorkTrace;
 import org.geoquilt.operator.memory.MemoryBudget;
@@ -64,6 +66,7 @@ final class WorkerScope extends QueryScope {
   private final List<DoubleSupplier> scans = new ArrayList<>();
   private final List<byte[]> unsent = new ArrayList<>();
   private WorkTrace trace = WorkTrace.NONE;
+  private boolean asksNeighbours = true;
   private long unsentBytes;
   private Snapshot snapshot;
   private long reportedCpuNanos;
@@ -164,8 +167,22 @@ final class WorkerScope extends QueryScope {
     }
   }
 
+  /** Has the task fail where it would send remote probes, and add no keys to any rim. */
+  void askNoNeighbour() {
+    asksNeighbours = false;
+  }
+
+  @Override
+  public List<KeyRanges> divide(KeyRanges ranges) {
+    if (!asksNeighbours) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "the task needs another worker");
+    }
+    return super.divide(ranges);
+  }
+
   private boolean mayHaveRim(long id) {
-    return task.options().usesRims()
+    return asksNeighbours
+        && task.options().usesRims()
         && !decodedTable(id).geometry().isMostlyPoints()
         && decodedTable(id).log().delta().isEmpty();
   }

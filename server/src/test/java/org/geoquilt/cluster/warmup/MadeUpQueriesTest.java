@@ -51,9 +51,11 @@ class MadeUpQueriesTest {
     try (SegmentRefs refs = store.newRefs()) {
       List<Plan> plans = LikelyQueries.of(map, refs, random).tasks();
 
-      assertThat(plans).hasSize(8);
+      assertThat(plans).hasSize(16);
       plans.forEach(
-          plan -> tasks.runWarmUpTask(store, map, plan, KeyRanges.ALL, Duration.ofMinutes(10)));
+          plan ->
+              tasks.runWarmUpTask(
+                  TaskService.WarmUp.MADE_UP, map, plan, KeyRanges.ALL, Duration.ofMinutes(10)));
     }
   }
 

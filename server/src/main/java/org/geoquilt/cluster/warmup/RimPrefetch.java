@@ -1,0 +1,126 @@
+package org.geoquilt.cluster.warmup;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.cluster.worker.RimCache;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.join.index.JoinIndexPrebuild;
+import org.geoquilt.join.remote.SegmentBorder;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.layer.ChangeLog;
+import org.geoquilt.storage.store.SegmentRefs;
+import org.geoquilt.storage.store.SegmentStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prefetching: copies the rims that the likely joins of shapes need, and builds those joins'
+ * indexes. Queries would copy a rim in many steps, and each step would spoil its indexes and the
+ * rollups that read it. For one thread. See journal/first-seconds.md.
+ */
+final class RimPrefetch {
+  private static final Logger LOG = LoggerFactory.getLogger(RimPrefetch.class);
+
+  private final SegmentStore store;
+  private final RimCache rims;
+  private final DerivedDataCache cache;
+
+  /** The tables whose rims it has last copied. */
+  private List<ChangeLog> copiedLogs = List.of();
+
+  private volatile long version;
+
+  RimPrefetch(SegmentStore store, RimCache rims, DerivedDataCache cache) {
+    this.store = store;
+    this.rims = rims;
+    this.cache = cache;
+  }
+
+  /** Returns the version of the last snapshot for which it has run to its end, or 0. */
+  long version() {
+    return version;
+  }
+
+  /** Keeps its rims from being forgotten for want of use. */
+  void keep() {
+    rims.keep(copiedLogs);
+  }
+
+  /** The checkpoint is called often. It may pause, or throw to stop. */
+  void run(Snapshot snapshot, Runnable checkpoint) {
+    long began = System.nanoTime();
+    List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
+    rims.forgetAllBut(snapshot.tables().stream().map(Table::log).toList());
+    copiedLogs = tables.stream().map(Table::log).toList();
+    long bytes = rims.bytes();
+    try (SegmentRefs refs = store.newRefs()) {
+      for (Table side : tables) {
+        rims.copyAhead(side.log(), keysOf(side, tables, refs), checkpoint);
+      }
+      long copied = System.nanoTime();
+      for (Table probes : tables) {
+        index(probes, tables, refs, checkpoint);
+      }
+      version = snapshot.version();
+      if (rims.bytes() > bytes) {
+        LOG.info(
+            "copied rims of {} KiB ahead in {} ms, and indexed them in {} ms",
+            rims.bytes() >> 10,
+            Duration.ofNanos(copied - began).toMillis(),
+            Duration.ofNanos(System.nanoTime() - copied).toMillis());
+      }
+    }
+  }
+
+  /**
+   * In a chain, the shapes that were found in a rim probe the next table. Only the rims of larger
+   * tables count as such probes, or each rim would widen the others without end.
+   */
+  private KeyRanges keysOf(Table side, List<Table> tables, SegmentRefs refs) {
+    KeyRanges keys = KeyRanges.NONE;
+    for (Table probes : tables) {
+      if (LikelyJoins.isLikely(probes, side)) {
+        for (Segment segment : own(probes, refs)) {
+          boolean onlyGiants = probes.id() == side.id() && !LikelyJoins.isLikely(segment, segment);
+          keys = keys.union(border(segment, side).keys(onlyGiants));
+        }
+        if (tables.indexOf(probes) < tables.indexOf(side)) {
+          for (Segment segment : rims.segments(probes.log())) {
+            keys = keys.union(segment.coverage()).union(border(segment, side).keys(false));
+          }
+        }
+      }
+    }
+    return keys.minus(refs.view(side.log()).held());
+  }
+
+  private SegmentBorder border(Segment probes, Table side) {
+    return new SegmentBorder(probes, side.geometry().extent(), cache);
+  }
+
+  private void index(Table probes, List<Table> tables, SegmentRefs refs, Runnable checkpoint) {
+    for (Segment segment : withRim(probes, refs)) {
+      List<Segment> sides = new ArrayList<>();
+      for (Table side : tables) {
+        if (LikelyJoins.isLikely(probes, side)
+            && (probes.id() != side.id() || LikelyJoins.isLikely(segment, segment))) {
+          sides.addAll(withRim(side, refs));
+        }
+      }
+      JoinIndexPrebuild.build(segment, sides, KeyRanges.ALL, cache, checkpoint);
+    }
+  }
+
+  private List<Segment> withRim(Table table, SegmentRefs refs) {
+    return Stream.concat(own(table, refs).stream(), rims.segments(table.log()).stream()).toList();
+  }
+
+  private static List<Segment> own(Table table, SegmentRefs refs) {
+    return LikelyJoins.of(List.of(table), each -> IndexPrebuilder.segments(refs, each)).segments();
+  }
+}
