@@ -15,8 +15,24 @@
 **Second fix.** Parts under a unit wide still differed: 211 of 1,500 small polygons, half of them valid. PostGIS snap-rounds every polygon, where Geoquilt did so only for those that were clipped or invalid, and its pixels have all four sides.
 `HotPixels` does the same before anything else. After a clip it first drops the vertices along straight edges. Now 35 of 1,000 differ. `testPartUnderAUnitWideHasTheSameVertices` failed without it. Each polygon now costs a search for crossings, which was not timed.
 
-**Left.** In the examples that were read, the rest have rings that cross or touch themselves once they are rounded, and the two libraries join the pieces differently. PostGIS 3.3 and 3.6 agree on them, so the bug stays open, and `testRingThatCrossesItselfHasTheSameVertices` is expected to fail.
-A point beside an empty polygon is still kept.
+**Third fix.** Rings that cross or touch once they are rounded still differed. This page had guessed that it would take a copy of the sweep of PostGIS's clipper, Wagyu. It took eight rules, each found from the smallest inputs that still differed.
+These are the differences in 7,000 polygons of seven kinds in a tile of 40 units, as each rule was added:
 
-**How large the rest is.** Of 3,000 polygons, most of them a few units wide, 338 differ: 96 only in vertices along straight edges, and 69 of the 2,252 valid ones in their area. No difference holds a circle with a radius of one unit.
-PostGIS gave each of them one answer wherever its ring began, so this is a true difference. To remove it would take a copy of the sweep of PostGIS's clipper, Wagyu, with the order in which it meets crossings. That was not tried, and the manual states the tolerance.
+| rule | in their area | only in vertices |
+|---|--:|--:|
+| before | 808 | 574 |
+| A filled area whose vertices are whole is not rounded again | 414 | 667 |
+| Spikes are dropped before the pixels are found | 106 | 746 |
+| The vertices at which an edge was bent stay | 106 | 0 |
+| A ring is cut on the x axis first, by interpolating from each edge's start | 81 | 0 |
+| Doubled edges cancel before the faces are found | 77 | 0 |
+| An edge passes its pixels row by row | 35 | 0 |
+| A pixel lacks its greatest corner if edges cross there | 0 | 0 |
+
+The eighth showed only in the buffer: a crossing on a horizontal edge is rounded away from zero, and any other upwards. Rounding all away from zero was tried, and raised the differences from 37 to 218.
+**The fifth was worse than a sliver.** The point that stood for a face could lie on a collapsed spike within it, and the whole face was then dropped.
+
+Of 45,000 further polygons, with holes, parts, buffers and up to 300 vertices, 44,998 have PostGIS 3.3's vertices. Some of them had served to find the last rules.
+`testTangledRingsHaveTheSameVertices` and `testFaceWithACollapsedSpikeIsKept` failed without the fix, and `testRingThatCrossesItselfHasTheSameVertices` had been expected to.
+
+**Left.** The other two have a spike that leaves the frame and returns to the same vertex. PostGIS gives each two answers, depending on where its ring begins, and ours is one of them. `ShapesWithoutOneAnswerTest` asserts that. A point beside an empty polygon is still kept.

@@ -18,7 +18,6 @@ A refusal would stop the ordinary clipping of shapes with heights.
 `ST_RemoveRepeatedPoints` shares its test with `ST_SnapToGrid`, whose rounding makes a -0 that must equal 0.
 
 **Settled for release 0.5,** by asking PostGIS 3.3.2 (GEOS 3.11) and 3.6.3 (GEOS 3.14) the same random questions. Each is now a stated limit in docs/functions.md.
-`ExtremeShapesTest.testOverlayGuessesAMissingHeightAsPostgisDoes` is still expected to fail, since both versions give 36.67 for that very ring.
 
 | | PostGIS | Geoquilt |
 |---|---|---|
@@ -34,4 +33,14 @@ Now all 1,800 sets in general position, with and without holes, give the hull of
 On a lattice, where edges tie and four points share a circle, 97 of 600 differ from both. For 92 of those, PostGIS gives the mirrored set another hull than the mirror image.
 
 **`ST_Subdivide` of polygons with holes** gives the pieces of 3.3 for 983 of 1,000. The 113 [that were counted earlier](subdivide-makes-other-pieces.md) were against 3.6, which itself differs from 3.3 for 127.
-For 15 of the other 17, PostGIS gives other pieces if a ring begins elsewhere or runs the other way. So it does for the polygon of `testSubdivideKeepsTheVertexWhereAHoleTouchesTheCut`: 15 and 14 vertices, or 14 and 14.
+For 15 of the other 17, PostGIS gives other pieces if a ring begins elsewhere or runs the other way. 
+
+**PostGIS has no single answer for any that remain.** Each random input on which PostGIS 3.3 and Geoquilt differ was put to PostGIS again in other spellings.
+
+| | inputs | differ | PostGIS's answer changes | ours is one of its answers |
+|---|--:|--:|---|--:|
+| the Z of an overlay of triangles | 4,000 | 25 | for 24 with a ring's start or direction, and for the other with the order of the arguments | 24 |
+| `ST_Subdivide` with two holes | 3,000 | 79 | for all, in 150 draws of starts and directions | 71 |
+| `ST_ConcaveHull` on a lattice | 3,000 | 246 | for 231 when it is mirrored or turned, and for the other 15 when it is shifted and scaled | 151 of the 231, and all 15 |
+
+All 246 hulls are valid and cover their points. `ShapesWithoutOneAnswerTest` has an example of each kind, and replaces the two tests that were expected to fail.

@@ -11,4 +11,4 @@ It drops the vertices along straight edges after each cut, and cuts at a vertex 
 
 **Test.** `ExtremeShapesTest.testSubdivideMakesThePiecesOfPostgis`.
 
-**Left.** Of polygons with holes, 113 in 1,000 differ. In those that were read, PostGIS keeps a vertex on a straight edge, where a hole touches the cut. That stays open under `small-shape-differences`, and `testSubdivideKeepsTheVertexWhereAHoleTouchesTheCut` is expected to fail.
+**Left.** Of polygons with holes, 113 in 1,000 differ. In those that were read, PostGIS keeps a vertex on a straight edge, where a hole touches the cut. Whether it does [depends on where a ring begins](small-shape-differences.md).

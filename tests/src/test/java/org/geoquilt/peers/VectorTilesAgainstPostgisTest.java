@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.geoquilt.KnownBug;
+import org.geoquilt.TestSize;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.node.TestCluster;
@@ -16,12 +16,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
-/** Compares whole tiles with PostGIS's byte for byte, and clipped polygons by their area. */
+/** Compares whole tiles with PostGIS's byte for byte, and polygons vertex by vertex. */
 @Tag("peers")
 class VectorTilesAgainstPostgisTest {
   private static final String ROWS =
@@ -119,9 +120,35 @@ class VectorTilesAgainstPostgisTest {
   }
 
   @Test
-  @KnownBug(name = "mvt-geometry-differs", failsWith = "expected")
   void testRingThatCrossesItselfHasTheSameVertices() {
     testAnswerIsTheSame(
         "ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((2.4 3.7,2.6 5.2,8.2 4.2,4.8 5.3,0.2 3.1,2.4 3.7))', ST_MakeEnvelope(0, 0, 10, 10), 10, 0)))");
+  }
+
+  /** The point that stood for the left face lay on a collapsed spike, and the face was lost. */
+  @Test
+  void testFaceWithACollapsedSpikeIsKept() {
+    testAnswerIsTheSame(
+        """
+        ST_AsText(ST_Normalize(ST_AsMVTGeom('MULTIPOLYGON(((13 24,8 20,15 15,17 16,16 18,19 14,20 16,23 20,13 24)),
+          ((25 27,24 26,23 28,21 24,16 19,30 18,30 20,25 27)))', ST_MakeEnvelope(0, 0, 40, 40), 40, 0)))""");
+  }
+
+  /** In so few units, rings often cross on a pixel's border, collapse, and leave the frame. */
+  @ParameterizedTest
+  @CsvSource({"2, 10, 0", "-6, 18, 2", "-12, 24, 8"})
+  void testTangledRingsHaveTheSameVertices(double least, double greatest, int buffer) {
+    Random random = new Random(2);
+    for (int turn = 0; turn < TestSize.briefOrFull(300, 1500); turn++) {
+      List<String> ring =
+          Stream.generate(
+                  () -> random.nextDouble(least, greatest) + " " + random.nextDouble(least, greatest))
+              .limit(3 + turn % 10)
+              .toList();
+      String sql =
+          "SELECT ST_AsText(ST_Normalize(ST_AsMVTGeom('POLYGON((%s,%s))', ST_MakeEnvelope(0, 0, 12, 12), 12, %d)))"
+              .formatted(String.join(",", ring), ring.getFirst(), buffer);
+      assertThat(Answer.of(ours, sql)).as(sql).isEqualTo(Answer.of(theirs, sql));
+    }
   }
 }

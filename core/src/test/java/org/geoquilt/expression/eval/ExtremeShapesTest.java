@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
-import org.geoquilt.KnownBug;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
@@ -194,19 +193,6 @@ class ExtremeShapesTest {
   }
 
   @Test
-  @KnownBug(name = "small-shape-differences", failsWith = "to be between")
-  void testOverlayGuessesAMissingHeightAsPostgisDoes() {
-    Geometry touch =
-        (Geometry)
-            value(
-                "st_intersection",
-                new Expr.Constant(shape("POLYGON((2 2,0 4,2 3,2 2))"), Type.GEOMETRY),
-                new Expr.Constant(
-                    shape("POLYGON Z((1 1 50,4 4 10,3 1 33,1 1 50))"), Type.GEOMETRY));
-    assertThat(touch.getCoordinate().getZ()).isBetween(36.66, 36.67);
-  }
-
-  @Test
   void testOffsetCurveFollowsAnExposedEnd() {
     Geometry curve =
         (Geometry)
@@ -237,17 +223,5 @@ class ExtremeShapesTest {
                 Expressions.number(most));
     assertThat(pieces.stream().map(piece -> ((Geometry) piece).getNumPoints()).toList())
         .hasToString(vertices);
-  }
-
-  @Test
-  @KnownBug(name = "small-shape-differences", failsWith = "[15, 14]")
-  void testSubdivideKeepsTheVertexWhereAHoleTouchesTheCut() {
-    testSubdivideMakesThePiecesOfPostgis(
-        """
-        POLYGON((9.1 5,8.44 7.89,5.77 9.38,2.98 8.49,1.12 6.41,1 3.54,2.71 1.03,5.82 0.35,8.19 2.33,9.1 5),
-          (5 4,4.31 4.54,3.57 4.75,3.14 4,3.69 3.47,4.33 3.42,5 4),
-          (6.92 6,6.62 6.37,6.1 6.29,6.22 5.8,6.67 5.48,6.92 6))""",
-        "16",
-        "[15, 14]");
   }
 }

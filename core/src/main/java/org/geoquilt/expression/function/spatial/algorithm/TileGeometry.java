@@ -10,23 +10,18 @@ import org.geoquilt.data.type.GeometryType;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.algorithm.Area;
-import org.locationtech.jts.algorithm.PointLocation;
-import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
+import org.locationtech.jts.algorithm.Orientation;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.CoordinateList;
 import org.locationtech.jts.geom.CoordinateSequence;
 import org.locationtech.jts.geom.Dimension;
-import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.LineString;
-import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
-import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import org.locationtech.jts.operation.overlayng.RingClipper;
-import org.locationtech.jts.operation.polygonize.Polygonizer;
 
 /**
  * Prepares a shape for a vector tile: snaps it to whole units, drops what collapses, clips it, and
@@ -98,73 +93,101 @@ public final class TileGeometry {
                 .map(Dimensions.XY::force)
                 .map(polygon -> isInside(polygon, frame) ? polygon : clip(polygon, frame))
                 .filter(Objects::nonNull)
-                .map(part -> Thinning.thin(part, false, (ring, _) -> fromACorner(ring)))
+                .map(part -> Thinning.thin(part, false, (ring, _) -> turns(ring)))
                 .filter(Objects::nonNull)
                 .toList());
     area = HotPixels.snap(area);
     if (!area.isValid()) {
-      area =
-          OverlayNG.overlay(
-              evenOddInterior(area), factory.createPolygon(), OverlayNG.UNION, WHOLE_UNITS);
+      area = EvenOddFill.of(area);
+      // Bent edges hardly ever cross, and a second rounding would collapse more slivers.
+      if (!Stream.of(area.getCoordinates()).allMatch(at -> at.x % 1 == 0 && at.y % 1 == 0)) {
+        area = OverlayNG.overlay(area, factory.createPolygon(), OverlayNG.UNION, WHOLE_UNITS);
+      }
     }
     return Geodesy.simpleParts(area).stream()
         .filter(Polygon.class::isInstance)
-        .flatMap(TileGeometry::snap)
         .map(polygon -> oriented((Polygon) polygon))
         .toList();
   }
 
   /** Cuts each ring by itself. As in PostGIS, the new corners are truncated to whole units. */
   private static Geometry clip(Geometry polygon, Box frame) {
-    RingClipper clipper =
-        new RingClipper(new Envelope(frame.minX(), frame.maxX(), frame.minY(), frame.maxY()));
     return Thinning.thin(
         polygon,
         false,
-        (ring, _) ->
-            Stream.of(clipper.clip(ring.toArray(Coordinate[]::new)))
-                .map(corner -> new Coordinate(corner.x - corner.x % 1, corner.y - corner.y % 1))
-                .toList());
+        (ring, _) -> {
+          List<Coordinate> column = cut(ring, Coordinate.X, frame.minX(), frame.maxX());
+          return cut(column, Coordinate.Y, frame.minY(), frame.maxY()).stream()
+              .map(corner -> new Coordinate(corner.x - corner.x % 1, corner.y - corner.y % 1))
+              .toList();
+        });
   }
 
   /**
-   * Returns the faces that an odd number of rings surround. ST_MakeValid's rule would not do: it
-   * counts a doubled edge once, and so would fill a bay that snapping or cutting has closed.
+   * Sutherland and Hodgman's clipping, to a range on one axis. Truncation shows the last bit of a
+   * corner, so the order of these operations matters.
    */
-  private static Geometry evenOddInterior(Geometry area) {
-    Polygonizer faces = new Polygonizer();
-    faces.add(
-        OverlayNGRobust.overlay(
-            area.getBoundary(), area.getFactory().createLineString(), OverlayNG.UNION));
-    IndexedPointInAreaLocator crossings = new IndexedPointInAreaLocator(area);
-    return Overlays.union(
-        Geodesy.simpleParts(faces.getGeometry()).stream()
-            .filter(
-                face ->
-                    crossings.locate(face.getInteriorPoint().getCoordinate()) == Location.INTERIOR)
-            .toList(),
-        area.getFactory());
+  private static List<Coordinate> cut(List<Coordinate> ring, int axis, double low, double high) {
+    CoordinateList kept = new CoordinateList();
+    for (int at = 1; at < ring.size(); at++) {
+      Coordinate from = ring.get(at - 1);
+      Coordinate to = ring.get(at);
+      double start = from.getOrdinate(axis);
+      double end = to.getOrdinate(axis);
+      for (double limit : start < end ? new double[] {low, high} : new double[] {high, low}) {
+        if (Math.min(start, end) < limit && limit < Math.max(start, end)) {
+          double share = (limit - start) / (end - start);
+          Coordinate corner =
+              new Coordinate(from.x + share * (to.x - from.x), from.y + share * (to.y - from.y));
+          corner.setOrdinate(axis, limit);
+          kept.add(corner, false);
+        }
+      }
+      if (low <= end && end <= high) {
+        kept.add(to, false);
+      }
+    }
+    kept.closeRing();
+    return kept;
   }
 
   /** The format tells a shell from a hole by its direction. Y runs downwards. */
   private static Geometry oriented(Polygon polygon) {
     List<CoordinateSequence> rings = new ArrayList<>();
     for (CoordinateSequence ring : Geometries.rings(polygon)) {
-      List<Coordinate> path = fromACorner(Geometries.verticesAsGiven(ring));
+      List<Coordinate> path = Geometries.verticesAsGiven(ring);
       boolean isRight = (Area.ofRingSigned(ring) < 0) == rings.isEmpty();
       rings.add(Geometries.vertices(isRight ? path : path.reversed(), Dimensions.XY));
     }
     return Geometries.polygon(polygon.getFactory(), rings);
   }
 
-  /** Returns a ring's corners. Its first vertex too may lie on the way between its neighbours. */
-  private static List<Coordinate> fromACorner(List<Coordinate> path) {
-    List<Coordinate> ring = Thinning.corners(path);
-    if (ring.size() <= 4
-        || !PointLocation.isOnSegment(ring.getFirst(), ring.get(ring.size() - 2), ring.get(1))) {
-      return ring;
+  /** Returns a ring without the vertices at which it runs straight on, or straight back. */
+  private static List<Coordinate> turns(List<Coordinate> ring) {
+    List<Coordinate> kept = new ArrayList<>();
+    for (Coordinate next : ring.subList(1, ring.size())) {
+      while (kept.size() > 1 && isStraight(kept.get(kept.size() - 2), kept.getLast(), next)) {
+        kept.removeLast();
+      }
+      if (kept.isEmpty() || !kept.getLast().equals2D(next)) {
+        kept.add(next);
+      }
     }
-    return Stream.concat(ring.subList(1, ring.size() - 1).stream(), Stream.of(ring.get(1)))
-        .toList();
+    int first = 0;
+    while (kept.size() - first > 2) {
+      if (isStraight(kept.get(kept.size() - 2), kept.getLast(), kept.get(first))) {
+        kept.removeLast();
+      } else if (isStraight(kept.getLast(), kept.get(first), kept.get(first + 1))) {
+        first++;
+      } else {
+        break;
+      }
+    }
+    kept.add(kept.get(first));
+    return kept.subList(first, kept.size());
+  }
+
+  private static boolean isStraight(Coordinate from, Coordinate through, Coordinate to) {
+    return Orientation.index(from, through, to) == Orientation.COLLINEAR;
   }
 }
