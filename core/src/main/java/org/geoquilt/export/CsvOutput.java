@@ -108,9 +108,9 @@ public final class CsvOutput implements RowWriter {
     return switch (value) {
       case null -> null;
       case Geometry shape when at == geometry && shape.getSRID() == Geometries.WGS_84 ->
-          RowWriter.text(type, shape);
+          RowWriter.loadable(type, shape);
       case Geometry shape when at == geometry && shape.getSRID() == 0 && !shape.isEmpty() ->
-          NO_SYSTEM + RowWriter.text(type, shape);
+          NO_SYSTEM + RowWriter.loadable(type, shape);
       case Long truth when type == Type.BOOLEAN -> String.valueOf(truth != 0);
       default -> RowWriter.textWithSystem(type, value);
     };

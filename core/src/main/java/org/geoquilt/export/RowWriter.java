@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.type.Geometries;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.GeometryConversions;
 import org.locationtech.jts.geom.Geometry;
@@ -22,10 +23,17 @@ public interface RowWriter {
         : TextFormat.print(type, value);
   }
 
+  /** The same, but a shape with a line of one point as hexadecimal WKB, since WKT forbids it. */
+  static String loadable(Type type, Object value) {
+    return value instanceof Geometry shape && Geometries.vertexCount(shape) < shape.getNumPoints()
+        ? TextFormat.print(Type.GEOMETRY, Geometries.withSrid(shape, 0))
+        : text(type, value);
+  }
+
   /** The same, with the SRID before every shape that has one. */
   static String textWithSystem(Type type, Object value) {
     return value instanceof Geometry shape && shape.getSRID() != 0
-        ? "SRID=" + shape.getSRID() + ";" + text(type, value)
-        : text(type, value);
+        ? "SRID=" + shape.getSRID() + ";" + loadable(type, value)
+        : loadable(type, value);
   }
 }

@@ -24,6 +24,7 @@ import org.geoquilt.client.read.InputOptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code query} writes, or a typed file declares, comes back with the same meaning. */
@@ -50,6 +51,22 @@ class RoundTripsTest extends FileCases {
     loaded("LIKE source", NO_HINTS, "id", workspace.export("TABLE source", "a." + extension));
     assertThat(analyst.run("SELECT count(*) FROM (TABLE source INTERSECT TABLE t) same"))
         .containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"parquet, 4326", "geojson, 4326", "csv, 4326", "csv, 3857", "csv, 0"})
+  void testTrackOfOneFixComesBack(String extension, int srid) throws Exception {
+    Path file =
+        workspace.export(
+            """
+            SELECT track AS geom, ST_Multi(track) AS further
+            FROM (SELECT ST_MakeLine(ST_Point(1, 2, %d)) AS track) tracks"""
+                .formatted(srid),
+            "a." + extension);
+    String system = srid == 0 ? "" : "SRID=" + srid + ";";
+    assertThat(
+            loaded("geom geometry(Geometry, %d), further geometry".formatted(srid), NO_HINTS, "ST_AsEWKT(geom), ST_AsEWKT(further)", file))
+        .containsExactly(system + "LINESTRING(1 2)|" + system + "MULTILINESTRING((1 2))");
   }
 
   @Test

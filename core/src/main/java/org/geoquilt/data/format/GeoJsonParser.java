@@ -87,7 +87,7 @@ public final class GeoJsonParser {
   private Geometry shape(GeometryType kind, JsonNode content) {
     return switch (kind) {
       case POINT -> factory.createPoint(vertices(Stream.of(content)));
-      case LINESTRING -> Geometries.line(factory, vertices(elements(content)));
+      case LINESTRING -> Geometries.path(factory, vertices(elements(content)));
       case POLYGON ->
           Geometries.polygon(
               factory,
