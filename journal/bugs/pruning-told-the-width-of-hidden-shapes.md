@@ -13,6 +13,6 @@ It answered, and failed once a hidden shape of 40 degrees had been added far fro
 
 **Fix.** `Concealment` rounds both up to a power of two. So the window of a reader under a policy may grow by twice the widest shape, and not once.
 
-**Left.** The order of magnitude still shows, and [the manual](../../docs/privileges.md#what-can-still-leak) says so. To hide it, no window could prune a table of shapes under a policy, and each map view would ask every worker.
+**Later.** The order of magnitude still showed. Now such a condition [is first tried by itself](errors-told-the-boxes-of-hidden-rows.md), and fails wherever its row lies.
 
 **Test.** `ConcealmentTest` failed before the fix.

@@ -38,6 +38,7 @@ import org.geoquilt.optimizer.rule.SubqueryZones;
 import org.geoquilt.optimizer.rule.TransitiveFilters;
 import org.geoquilt.optimizer.rule.TruthTests;
 import org.geoquilt.optimizer.rule.UnneededSorts;
+import org.geoquilt.optimizer.rule.WindowsBeforeErrors;
 import org.geoquilt.plan.Gather;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.scan.LookupPlans;
@@ -85,7 +86,7 @@ public final class Optimizer {
         new JoinReorderer(estimates).order(SubqueryWindows.apply(ColumnPruning.apply(oneSided)));
     Plan divided =
         new HolisticRewrites(estimates, limits.gatherRows(), keyCounts::appliesTo).rewrite(ordered);
-    return keyCounts.rewrite(distribute(divided, snapshot));
+    return keyCounts.rewrite(distribute(WindowsBeforeErrors.apply(divided), snapshot));
   }
 
   private static Plan distribute(Plan plan, Snapshot snapshot) {

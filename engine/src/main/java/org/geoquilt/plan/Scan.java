@@ -63,6 +63,11 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
         : Optional.empty();
   }
 
+  /** Returns the terms of the filter after any {@link #guard}. */
+  public List<Expr> readersTerms() {
+    return filter.conjuncts().stream().skip(guard().isPresent() ? 1 : 0).toList();
+  }
+
   @Override
   public List<Plan> inputs() {
     return List.of();

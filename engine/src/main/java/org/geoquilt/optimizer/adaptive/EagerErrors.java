@@ -34,6 +34,9 @@ import org.geoquilt.plan.Values;
  * always fails would tell its author where hidden rows lie. Before such a join runs, this evaluates
  * those expressions for all rows of their table, and so raises any error wherever that is.
  *
+ * <p>An edge also spares the steps before it the rows that cannot match. It goes by the boxes of
+ * neighbouring rows and by the widest shape, hidden or not. So those steps are first run alone.
+ *
  * @param gateway distributes a plan and runs it
  */
 public record EagerErrors(Function<Plan, BatchSource> gateway) {
@@ -54,24 +57,21 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
       probes = probes.inputs().getFirst();
     }
     List<JoinSide> sides = edges.stream().flatMap(edge -> edge.side().withNested()).toList();
-    long concealed =
-        sides.stream()
-            .filter(
-                side -> side instanceof JoinSide.IndexedSide indexed && isConcealed(indexed.scan()))
-            .count();
-    if (concealed > 0 && probes instanceof Scan scan && Expressions.mayFail(scan.filter())) {
-      evaluate(scan, List.of());
-    }
+    long concealed = sides.stream().filter(EagerErrors::isConcealed).count();
     concealed += isConcealed(probes) ? 1 : 0;
+    if (concealed > 0 && probes instanceof Scan && !edges.isEmpty()) {
+      raiseInSteps(plan.inputs().getFirst());
+    }
     for (JoinSide side : sides) {
       switch (side) {
         case JoinSide.BroadcastSide broadcast -> raiseIn(broadcast.rows());
         case JoinSide.IndexedSide indexed -> {
+          Plan rows = PlanBuilder.spatialJoins(indexed.scan(), indexed.edges());
+          if (indexed.withNested().anyMatch(EagerErrors::isConcealed)) {
+            raiseInSteps(rows);
+          }
           if (concealed > (isConcealed(indexed.scan()) ? 1 : 0) && mayFail(indexed)) {
-            evaluate(
-                new Filter(
-                    PlanBuilder.spatialJoins(indexed.scan(), indexed.edges()), indexed.filter()),
-                indexed.outputs());
+            evaluate(new Filter(rows, indexed.filter()), indexed.outputs());
           }
         }
       }
@@ -79,8 +79,30 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
     probes.inputs().forEach(this::raiseIn);
   }
 
+  /** Runs each beginning of a pipeline over a scan whose last step may fail, the shortest first. */
+  private void raiseInSteps(Plan steps) {
+    if (!(steps instanceof Scan)) {
+      raiseInSteps(steps.inputs().getFirst());
+    }
+    boolean mayFail =
+        switch (steps) {
+          case Scan scan -> scan.readersTerms().stream().anyMatch(Expressions::mayFail);
+          case SpatialJoin(_, JoinEdge edge) ->
+              edge.predicate().reach() == SpatialPredicate.Reach.GEODESIC
+                  || expressionsOf(edge).anyMatch(Expressions::mayFail);
+          default -> false;
+        };
+    if (mayFail) {
+      evaluate(steps, List.of());
+    }
+  }
+
   private static boolean isRowWise(Plan step) {
     return step instanceof Filter || step instanceof Project;
+  }
+
+  private static boolean isConcealed(JoinSide side) {
+    return side instanceof JoinSide.IndexedSide indexed && isConcealed(indexed.scan());
   }
 
   private static boolean isConcealed(Plan plan) {
@@ -124,13 +146,13 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
 
   private static Stream<Expr> expressionsOf(JoinSide.IndexedSide side) {
     return Streams.concat(
-            Stream.of(side.scan().filter(), side.filter()),
-            side.outputs().stream(),
-            side.edges().stream()
-                .flatMap(
-                    edge ->
-                        Stream.of(
-                            edge.residual(), edge.probe().geometry(), edge.probe().distance())))
+        Stream.of(side.scan().filter(), side.filter()),
+        side.outputs().stream(),
+        side.edges().stream().flatMap(EagerErrors::expressionsOf));
+  }
+
+  private static Stream<Expr> expressionsOf(JoinEdge edge) {
+    return Stream.of(edge.residual(), edge.probe().geometry(), edge.probe().distance())
         .filter(Objects::nonNull);
   }
 
