@@ -34,7 +34,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [group commit](group-commit.md), [producers](producers.md), [the index of ids](key-index.md), [upserts](upserts.md), [a bulk load's profile](load-profile.md),
   [parallel COPY](parallel-copy.md), [row locks](row-locks.md), [history](history.md), [added columns](added-columns.md), [one committer](one-committer.md), [half-alive gateways](half-alive-gateways.md).
 - **Clients:** [the protocol](postgresql-protocol.md), [files](files.md) and [their values](files-keep-their-values.md), [the COMMIT of a failed block](commit-of-a-failed-block.md), [the console](console.md),
-  [files as they come](files-as-they-come.md), [moving in and out](moving-in-and-out.md), [tiles and functions](tiles-and-functions.md), [the order of shards](order-of-shards.md).
+  [files as they come](files-as-they-come.md), [moving in and out](moving-in-and-out.md), [tiles and functions](tiles-and-functions.md), [the order of shards](order-of-shards.md), [that of a `SELECT`](order-of-a-select.md).
 - **Operating:** [backups, stops and monitors](operating.md), [security](security.md), [rights](rights.md), [administration](administration.md), [fuzzing](fuzzing.md), [faults on disks](faults-on-disks.md).
 - **Faults of release 0.3's design:** [rights of one moment](rights-of-one-moment.md), [conflicts of definitions](definition-conflicts.md), [deleting on recorded facts](deleting-on-recorded-facts.md),
   [lock queues](lock-queues.md), [putting objects back](putting-objects-back.md), [whole replicas](whole-replicas.md), [ids of columns](column-ids.md), [columns of policies](columns-of-policies.md),

@@ -670,3 +670,11 @@ Its old and its new form both say `BUG` for release 0.3, with the same status of
 
 **`HotRegionsTest`** follows [the new rule for moves](moves-only-for-saturation.md). It demands a move after 150 s of saturation where it demanded one after 45 or 90 s, and none for a slight imbalance where it demanded one within four minutes. That is a weaker promise of relief, made on purpose.
 Its windows of time are as narrow as before, and it now also forbids moves for heat that passes or that merges explain. `bench/hot-group` is unchanged.
+
+## Orders that told places, and shapes without one answer
+
+**`HiddenRowsTest`** proved that its table does not lie in the order of loading by an administrator's `SELECT id` from the blurring view. That result [is now sorted](order-of-a-select.md), so the test selects the exact places too.
+
+**`ParallelExportTest`** demanded rows in every shard of a `UNION ALL` of ids. Those shards were areas of the map. It now demands that of the same union with its shapes, and compares the rows of both.
+
+**`ExtremeShapesTest`** had two expected failures, which demanded one of [PostGIS's several answers](bugs/small-shape-differences.md). `ShapesWithoutOneAnswerTest` has the same inputs. It demands that PostGIS gives several answers, that ours is one of them, and that three plans agree.

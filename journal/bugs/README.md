@@ -374,6 +374,7 @@ Rows are stored by place, so their order tells where they are, and so do extents
 - [distinct-on-follows-hidden-places](distinct-on-follows-hidden-places.md)
 - [distinct-sorts-by-hidden-places](distinct-sorts-by-hidden-places.md)
 - [drawn-numbers-reveal-hidden-places](drawn-numbers-reveal-hidden-places.md)
+- [errors-told-the-boxes-of-hidden-rows](errors-told-the-boxes-of-hidden-rows.md)
 - [groups-can-follow-hidden-places](groups-can-follow-hidden-places.md)
 - [hidden-row-loses-its-identity](hidden-row-loses-its-identity.md)
 - [hidden-rows-are-counted](hidden-rows-are-counted.md)
@@ -649,6 +650,7 @@ JTS rounds crossings, takes NaN for a missing ordinate, and expects valid polygo
 - [giant-geography-whose-parts-overlap](giant-geography-whose-parts-overlap.md)
 - [h3-refuses-small-calls](h3-refuses-small-calls.md)
 - [holes-that-overlap-or-leave-their-shell](holes-that-overlap-or-leave-their-shell.md)
+- [line-of-one-point-does-not-load-again](line-of-one-point-does-not-load-again.md)
 - [line-of-one-point-replaces-the-next](line-of-one-point-replaces-the-next.md)
 - [long-geography-edges-are-inexact](long-geography-edges-are-inexact.md)
 - [make-valid-wrecks-a-valid-geography](make-valid-wrecks-a-valid-geography.md)

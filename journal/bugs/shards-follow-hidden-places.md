@@ -8,4 +8,5 @@
 
 **Tests.** `HiddenOrderTest.testShardsAreSentAsTheyWereLoaded` was an expected failure. `ParallelExportTest.testNeitherFileNorPositionTellsAPlace` has several shards and tiles, and `ColumnsWithoutObjectsTest.testBlockDoesNotTellWhichRowsShareAnObject` the dictionary. Those two were not run against the old code.
 
-**Left.** A plain `SELECT` still gives rows by place, and so do its shards. Sorted, the join's first row came after 1.0 s, which a cursor or a map's first screen should not pay.
+**A plain `SELECT`** gave rows by place too, and so did its shards and `DELETE ... RETURNING`. It is now [sorted if its columns hide a place](../order-of-a-select.md), and that page says what is left.
+23 cases of `SelectedOrderTest` failed without that.

@@ -120,7 +120,8 @@ class ParallelExportTest {
           true;  SELECT id, zone FROM spots s JOIN zones z ON ST_Intersects(ST_Buffer(z.geom, 3), s.geom)
           false; SELECT id FROM spots WHERE ST_Intersects(geom, (SELECT ST_Buffer(geom, 40) FROM zones WHERE zone = 5040))
           true;  SELECT id FROM spots WHERE id > (SELECT avg(n) FROM plain) AND now() IS NOT NULL
-          true;  SELECT id FROM spots UNION ALL SELECT zone FROM zones
+          true;  SELECT id, ST_AsText(geom) FROM spots UNION ALL SELECT zone, ST_AsText(geom) FROM zones
+          false; SELECT id FROM spots UNION ALL SELECT zone FROM zones
           false; SELECT id FROM spots UNION ALL SELECT 0 UNION ALL SELECT count(*) FROM zones
           false; SELECT id, n FROM spots JOIN plain ON n = id
           false; SELECT id, n FROM spots FULL JOIN plain ON n = id - 2900

@@ -65,7 +65,11 @@ class RoundTripsTest extends FileCases {
             "a." + extension);
     String system = srid == 0 ? "" : "SRID=" + srid + ";";
     assertThat(
-            loaded("geom geometry(Geometry, %d), further geometry".formatted(srid), NO_HINTS, "ST_AsEWKT(geom), ST_AsEWKT(further)", file))
+            loaded(
+                "geom geometry(Geometry, %d), further geometry".formatted(srid),
+                NO_HINTS,
+                "ST_AsEWKT(geom), ST_AsEWKT(further)",
+                file))
         .containsExactly(system + "LINESTRING(1 2)|" + system + "MULTILINESTRING((1 2))");
   }
 

@@ -89,7 +89,8 @@ class ShapesWithoutOneAnswerTest {
         .contains(inEveryPlan("ST_AsText(ST_Normalize(ST_ConcaveHull($, 0)))", sites));
   }
 
-  private static void assertOneOfSeveral(String expression, List<String> spellings) throws SQLException {
+  private static void assertOneOfSeveral(String expression, List<String> spellings)
+      throws SQLException {
     Set<String> answers =
         spellings.stream()
             .map(shape -> value(theirs, "SELECT " + expression.replace("$", shape)))

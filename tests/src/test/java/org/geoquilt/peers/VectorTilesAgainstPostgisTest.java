@@ -142,7 +142,8 @@ class VectorTilesAgainstPostgisTest {
     for (int turn = 0; turn < TestSize.briefOrFull(300, 1500); turn++) {
       List<String> ring =
           Stream.generate(
-                  () -> random.nextDouble(least, greatest) + " " + random.nextDouble(least, greatest))
+                  () ->
+                      random.nextDouble(least, greatest) + " " + random.nextDouble(least, greatest))
               .limit(3 + turn % 10)
               .toList();
       String sql =

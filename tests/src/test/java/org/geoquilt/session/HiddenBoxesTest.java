@@ -30,7 +30,8 @@ class HiddenBoxesTest extends RightsFixture {
           CREATE TABLE zones AS SELECT id, ST_Expand(ST_Point(id % 40, id / 40, 4326), 0.5) AS geom FROM generate_series(0, 1599) id;
           CREATE TABLE spots AS SELECT id, ST_Point(60 + id / 1000.0, 60, 4326) AS geom FROM generate_series(1, 2000) id;
           GRANT SELECT ON marks, zones, spots TO ann""");
-      String small = "SELECT id, false AS rare, ST_Expand(geom, 0.1) AS geom FROM marks WHERE id % 5 = 0";
+      String small =
+          "SELECT id, false AS rare, ST_Expand(geom, 0.1) AS geom FROM marks WHERE id % 5 = 0";
       guard(owner, "narrow", small, "ST_MakeEnvelope(-100, -60, -99.9, -59.9, 4326)");
       guard(owner, "wide", small, "ST_MakeEnvelope(-100, -60, -60, -20, 4326)");
       String few =

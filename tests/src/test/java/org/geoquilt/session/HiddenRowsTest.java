@@ -197,7 +197,9 @@ class HiddenRowsTest {
         GRANT SELECT ON blurred TO ann; GRANT SELECT (id) ON scattered TO ann
         """);
     List<String> asLoaded = administrator.run("SELECT id FROM scattered ORDER BY id");
-    assertThat(administrator.run("SELECT id FROM blurred")).isNotEqualTo(asLoaded);
+    assertThat(administrator.run("SELECT id, geom FROM scattered"))
+        .map(row -> row.substring(0, row.indexOf('|')))
+        .isNotEqualTo(asLoaded);
     for (String relation : List.of("public.blurred", "public.scattered")) {
       assertThat(analyst.run("SELECT id FROM " + relation)).isEqualTo(asLoaded);
       assertThat(analyst.run("SELECT id FROM " + relation + " LIMIT 3"))

@@ -18,7 +18,8 @@ import org.geoquilt.plan.Values;
  * Predicate pull-up for a {@linkplain Scan#CONCEALED concealed} table that is searched in a
  * constant window: the terms of its filter that may fail are tested only on the rows in the window.
  * In the scan they would meet the rows near it too, which hidden rows help to choose, and so would
- * first have to be tried on the whole table. See journal/bugs/errors-told-the-boxes-of-hidden-rows.md.
+ * first have to be tried on the whole table. See
+ * journal/bugs/errors-told-the-boxes-of-hidden-rows.md.
  */
 public final class WindowsBeforeErrors {
   private WindowsBeforeErrors() {}

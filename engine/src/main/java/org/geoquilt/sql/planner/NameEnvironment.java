@@ -79,6 +79,11 @@ public interface NameEnvironment {
     return false;
   }
 
+  /** Whether the statement is a query whose rows go to a client, or explains one. */
+  default boolean sendsRows() {
+    return false;
+  }
+
   /** Whether grouping by a primary key makes the table's other columns available. */
   default boolean usesKeys() {
     return true;

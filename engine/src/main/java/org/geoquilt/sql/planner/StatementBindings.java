@@ -25,7 +25,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.ReferencedTables;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
@@ -298,10 +298,22 @@ final class StatementBindings implements Bindings {
 
   @Override
   public boolean mayFollowPlaces(Plan rows) {
-    return withRows
-        && ReferencedTables.of(rows).stream()
-            .flatMap(id -> environment.snapshot().table(id).or(() -> changedTable(id)).stream())
-            .anyMatch(table -> Column.tiledAmong(table.columns()) >= 0);
+    return withRows && Scan.allIn(rows).anyMatch(scan -> tiledColumnOf(scan) >= 0);
+  }
+
+  @Override
+  public boolean sendsRows() {
+    return withRows && environment.sendsRows();
+  }
+
+  @Override
+  public int tiledColumnOf(Scan scan) {
+    return environment
+        .snapshot()
+        .table(scan.table())
+        .or(() -> changedTable(scan.table()))
+        .map(table -> Column.tiledAmong(table.columns()))
+        .orElse(-1);
   }
 
   private Optional<Table> changedTable(long id) {

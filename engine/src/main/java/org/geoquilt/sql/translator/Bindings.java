@@ -11,6 +11,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Scan;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.TableName;
 
@@ -50,6 +51,12 @@ public interface Bindings {
    * be numbered as they come, and would otherwise come in the order of some table's places.
    */
   boolean mustHideOrderOf(Plan rows);
+
+  /** Whether the rows of a whole query go to a client; see {@link PlaceExposure}. */
+  boolean sendsRows();
+
+  /** Returns where the scan's table has the column that places its rows, or -1. */
+  int tiledColumnOf(Scan scan);
 
   /** Whether the rows may come in the order of the places of some table. */
   boolean mayFollowPlaces(Plan rows);

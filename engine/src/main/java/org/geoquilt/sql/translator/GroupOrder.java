@@ -81,7 +81,7 @@ record GroupOrder(OrderedPlan rows, List<Integer> keys) {
   }
 
   /** Returns what a column is computed from, among the columns of all inputs side by side. */
-  private static Stream<Integer> sources(Plan plan, int column, int width, int inputWidth) {
+  static Stream<Integer> sources(Plan plan, int column, int width, int inputWidth) {
     return switch (plan) {
       case Project list -> list.expressions().get(column).inputs().stream().boxed();
       case Union _ -> Stream.iterate(column, at -> at < inputWidth, at -> at + width);

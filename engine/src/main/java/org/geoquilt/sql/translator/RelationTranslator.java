@@ -61,7 +61,13 @@ public record RelationTranslator(
   /** A query's rows, in the order that it promises, with no column of unknown type. */
   public Plan result(RelNode node) {
     Plan rows = typed(node, promise(node) == OrderPromise.NEEDS_SORT).sorted();
-    return bindings.mustHideOrderOf(rows) ? RowScope.typed(untyped(node, true)) : rows;
+    if (bindings.mustHideOrderOf(rows)) {
+      return RowScope.typed(discreetly().untyped(node, true));
+    }
+    // A LIMIT still takes any rows, and groups need no first rows, so only the result is sorted.
+    return bindings.sendsRows() && PlaceExposure.orderTellsPlaces(rows, bindings)
+        ? RowScope.typed(untyped(node, true))
+        : rows;
   }
 
   /** If the result is a Project, its literals may still be of unknown type. */
@@ -81,9 +87,7 @@ public record RelationTranslator(
               .map(item -> top.expressions().get(((RexInputRef) item).getIndex()))
               .toList());
     }
-    return sorted
-        ? SortTranslator.inLogicalOrder(discreetly(), node)
-        : translate(node, false).plan();
+    return sorted ? SortTranslator.inLogicalOrder(this, node) : translate(node, false).plan();
   }
 
   /** A plan with each value converted, given the position of its column. INSERT needs this. */

@@ -216,9 +216,7 @@ public final class ChangeExecution {
     WriteExecution execution =
         new WriteExecution(context, load, planned.changes(), snapshot, checkpoint);
     Supplier<Long> write =
-        returning.isEmpty()
-            ? execution::run
-            : () -> execution.throughGateway((_, stored) -> returning.get().keep(stored));
+        returning.isEmpty() ? execution::run : () -> execution.returning(returning.get()::keep);
     return planned.statement() instanceof Statement.Update update
             && !DuplicateKeys.arePossibleByUpdate(table, update.columns())
         ? () -> load.keepingKeys(write)

@@ -209,9 +209,17 @@ final class WriteExecution {
    * RowSink#apply} made of it.
    */
   long throughGateway(BiConsumer<Batch, Batch> applied) {
-    return drain(
-        inOrder(distributed),
-        rows -> applied.accept(rows, sink.apply(changes, rows, Optional.empty())));
+    return apply(inOrder(distributed), applied);
+  }
+
+  /** The same for RETURNING. Deleted rows come as they were loaded too, and so not by place. */
+  long returning(Consumer<Batch> stored) {
+    return apply(
+        changes.removes() ? byOldIds(distributed) : distributed, (_, rows) -> stored.accept(rows));
+  }
+
+  private long apply(Plan plan, BiConsumer<Batch, Batch> applied) {
+    return drain(plan, rows -> applied.accept(rows, sink.apply(changes, rows, Optional.empty())));
   }
 
   /** Gives the rows of an INSERT as they would be stored, but stores none. */
@@ -221,9 +229,11 @@ final class WriteExecution {
   }
 
   private Plan inOrder(Plan rows) {
-    return changes.keepsOrder()
-        ? new Sort(rows, SortKey.ascending(List.of(changes.oldId())), Long.MAX_VALUE)
-        : rows;
+    return changes.keepsOrder() ? byOldIds(rows) : rows;
+  }
+
+  private Plan byOldIds(Plan rows) {
+    return new Sort(rows, SortKey.ascending(List.of(changes.oldId())), Long.MAX_VALUE);
   }
 
   /**

@@ -77,6 +77,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   private final boolean defining;
 
   private final boolean exportsRows;
+  private final boolean sendsRows;
 
   /** Whether a function of the session has been planned. */
   private boolean askedSession;
@@ -123,12 +124,13 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
     this.memory = memory;
     initPlans = new InitPlans(memory);
     this.defining = statement instanceof Statement.Definition;
+    Statement planned = statement instanceof Statement.Explain of ? of.statement() : statement;
+    sendsRows = planned instanceof Statement.Query || planned instanceof Statement.Declare;
     // A backup has each row's id, by which a restore finds the order. Its shards may go by place.
     exportsRows =
         (statement instanceof Statement.CopyTo copy
                 && (!copy.options().isBackup() || settings.get(Setting.RESULT_SHARD).isEmpty()))
-            || ((statement instanceof Statement.Query || statement instanceof Statement.Declare)
-                && settings.keepsRowOrder());
+            || (sendsRows && settings.keepsRowOrder());
     this.started = transaction.beginStatement();
     this.text = text;
     this.parameters = parameters;
@@ -344,6 +346,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
   @Override
   public boolean exportsRows() {
     return exportsRows;
+  }
+
+  @Override
+  public boolean sendsRows() {
+    return sendsRows;
   }
 
   @Override

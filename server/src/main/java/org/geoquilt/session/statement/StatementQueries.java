@@ -316,8 +316,7 @@ public final class StatementQueries {
 
   /** The runs follow from the sizes of the tables, so their number would count concealed rows. */
   private Optional<Query> inRuns(QueryRequest request, ResultShard shard, ResultForm form) {
-    return context.exportsRows()
-            && !context.rights().conceals()
+    return !context.rights().conceals()
             && (shard.count() == 1 || repeatable)
             && Determinism.isRepeatable(request.plan())
         ? OrderRuns.start(services.driver(), request, shard, form, this::watched)

@@ -43,7 +43,9 @@ final class EvenOddFill {
         factory);
   }
 
-  /** A doubled edge bounds nothing. If it stayed, the point that stands for a face might lie on it. */
+  /**
+   * A doubled edge bounds nothing. If it stayed, the point that stands for a face might lie on it.
+   */
   private static Set<LineSegment> oddEdges(Geometry area) {
     Set<LineSegment> odd = new LinkedHashSet<>();
     for (Geometry polygon : Geodesy.simpleParts(area)) {

@@ -86,7 +86,8 @@ final class HotPixels {
 
     /** Halves are rounded up, except that along a horizontal edge they go away from zero. */
     @Override
-    public void processIntersections(SegmentString one, int first, SegmentString other, int second) {
+    public void processIntersections(
+        SegmentString one, int first, SegmentString other, int second) {
       Coordinate from = one.getCoordinate(first);
       Coordinate to = one.getCoordinate(first + 1);
       Coordinate otherFrom = other.getCoordinate(second);
