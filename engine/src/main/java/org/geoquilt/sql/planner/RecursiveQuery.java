@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.format.Quoting;
@@ -20,6 +21,7 @@ import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Values;
 import org.geoquilt.sql.analyzer.RelationalAlgebra;
 import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 import org.geoquilt.sql.lexer.Lexer;
@@ -35,11 +37,15 @@ import org.geoquilt.sql.tree.TableName;
  * Iteration with a working table, for WITH RECURSIVE at the start of a statement. Each step is a
  * query of its own, on the statement's snapshot, and the rows that they find are held at the
  * gateway as a table of values. So are the rows of a volatile item that several steps read, or
- * several parts of a change; see {@link SharedWithQueries}.
+ * several parts of a change; see {@link SharedWithQueries}. A long walk over small tables goes on
+ * as a {@link ResidentStep}.
  */
 final class RecursiveQuery {
   private static final int MAX_STEPS = 10_000;
   private static final long MAX_BYTES = 16 << 20;
+
+  /** So many queries take about as long as reading all that a {@link ResidentStep} may hold. */
+  private static final int STEPS_BEFORE_RESIDENCE = 32;
 
   private final QueryPlanner queries;
   private final SharedWithQueries shared;
@@ -185,22 +191,33 @@ final class RecursiveQuery {
     List<Column> columns = first.columns();
     List<Batch> all = new ArrayList<>();
     List<Batch> latest = newRows(first.plan(), seen);
-    RelationalAlgebra algebra = null;
+    // The algebra knows only the working table's columns, so it serves every step.
+    queries.bindings().bind(name, columns, latest);
+    RelationalAlgebra algebra = queries.algebra(inScope(step.rest()));
+    Supplier<Plan> planOfStep =
+        () ->
+            queries.converted(
+                algebra,
+                columns,
+                (value, column) -> queries.bindings().coerce(value, column.type()));
+    Optional<ResidentStep> resident = Optional.empty();
     for (int steps = 0; steps == 0 || !latest.isEmpty(); steps++) {
       if (steps == MAX_STEPS) {
         throw tooLarge();
       }
       all.addAll(latest);
-      queries.bindings().bind(name, columns, latest);
-      // The algebra knows only the working table's columns, so it serves every step.
-      algebra = algebra == null ? queries.algebra(inScope(step.rest())) : algebra;
+      if (steps == STEPS_BEFORE_RESIDENCE) {
+        // With two rows, the translator cannot take the working table for a single row.
+        Plan working =
+            queries.bindings().bind(name, columns, List.of(latest.getFirst().take(new int[2])));
+        resident = ResidentStep.of(planOfStep.get(), working, queries.environment(), MAX_BYTES);
+      }
+      Plan working = queries.bindings().bind(name, columns, latest);
+      Optional<Batch> found = resident.flatMap(own -> own.apply(((Values) working).rows()));
       latest =
-          newRows(
-              queries.converted(
-                  algebra,
-                  columns,
-                  (value, column) -> queries.bindings().coerce(value, column.type())),
-              seen);
+          found.isPresent()
+              ? newRows(BatchSource.of(List.of(found.get())), first.plan().types(), seen)
+              : newRows(planOfStep.get(), seen);
     }
     return new SharedWithQueries.Rows(described(columns, inScope(step.rest())), all);
   }
@@ -233,13 +250,17 @@ final class RecursiveQuery {
     if (!queries.bindings().withRows()) {
       ExpressionExtractor.expressions(plan).forEach(queries.bindings()::note);
     }
+    return runs ? newRows(queries.environment().run(plan), plan.types(), seen) : List.of();
+  }
+
+  private List<Batch> newRows(BatchSource source, List<Type> types, Set<Object> seen) {
     List<Batch> kept = new ArrayList<>();
-    try (BatchSource source = runs ? queries.environment().run(plan) : BatchSource.of(List.of())) {
+    try (source) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         Batch flat = rows.flat();
         int[] fresh =
             IntStream.range(0, flat.size())
-                .filter(row -> seen == null || seen.add(key(plan.types(), flat, row)))
+                .filter(row -> seen == null || seen.add(key(types, flat, row)))
                 .toArray();
         if (fresh.length > 0) {
           kept.add(flat.take(fresh).flat());
