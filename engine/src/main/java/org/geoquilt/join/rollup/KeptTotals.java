@@ -194,7 +194,7 @@ final class KeptTotals extends AbstractIterator<Iterator<WeightedRows>> implemen
           taken.select(PlanBuilder.positions(firstStates[call], firstStates[call + 1])));
     }
     long[] weights = ((LongVector) taken.column(firstStates[0]).flat()).values();
-    return new WeightedRows(new Batch(some.length, columns), weights, outerCalls, inner);
+    return new WeightedRows(new Batch(some.length, columns), weights, outerCalls, inner, false);
   }
 
   @Override

@@ -93,11 +93,17 @@ record Factor(Vector[] values, int[] slots, long[] weights, Map<Integer, Batch> 
     for (int each : classes.ofRow) {
       counts[each]++;
     }
+    Factor firsts = take(classes.firstRows, operands);
+    return new Factor(firsts.values, firsts.slots, counts, statesOfClasses);
+  }
+
+  /** Returns some rows, with only these operands. */
+  Factor take(int[] rows, BitSet operands) {
     Vector[] kept = new Vector[values.length];
     for (int i = operands.nextSetBit(0); i >= 0; i = operands.nextSetBit(i + 1)) {
-      kept[i] = values[i] == null ? null : values[i].take(classes.firstRows);
+      kept[i] = values[i] == null ? null : values[i].take(rows);
     }
-    return new Factor(kept, RowNumbers.take(slots, classes.firstRows), counts, statesOfClasses);
+    return new Factor(kept, RowNumbers.take(slots, rows), weightsAt(rows), statesAt(rows));
   }
 
   /** Returns an operand at some rows, or at all if those are null. */

@@ -6,6 +6,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.aggregate.Accumulators;
 import org.geoquilt.operator.aggregate.WeightedRows;
 import org.geoquilt.plan.PartialAggregate;
@@ -25,6 +26,9 @@ final class Pass {
 
   final boolean takesWeights;
 
+  /** Whether every pair counts, and there are keys, which are all operands of the shapes. */
+  private final boolean groupsByTuples;
+
   /** The calls at these positions are given the pairs. */
   Pass(PartialAggregate grouping, BitSet added, StarExpressions expressions) {
     this.expressions = expressions;
@@ -39,6 +43,14 @@ final class Pass {
     ofColumns = expressions.readBy(columns.stream().boxed().toList());
     operands.or(ofColumns);
     expressions.pairConditions.forEach(condition -> operands.or(condition.inputs));
+    groupsByTuples =
+        expressions.pairConditions.isEmpty()
+            && !grouping.keys().isEmpty()
+            && grouping.keys().stream()
+                .allMatch(
+                    key ->
+                        expressions.columns.get(key).expression instanceof Expr.Input(int at, _)
+                            && !expressions.ofPoints.get(at));
   }
 
   boolean hasCalls() {
@@ -75,7 +87,8 @@ final class Pass {
         new Batch(pairs.size(), Arrays.asList(values)),
         weights,
         added,
-        points.statesAt(pairs.points()));
+        points.statesAt(pairs.points()),
+        groupsByTuples && pairs.usesAllTuples());
   }
 
   private Batch operands(Factor points, Factor tuples, SlotPairs pairs, BitSet wanted) {

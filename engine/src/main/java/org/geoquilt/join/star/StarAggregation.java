@@ -202,7 +202,7 @@ public final class StarAggregation {
     Batch points = given.points();
     int[] slots = given.slots();
     if (isJoined != null) {
-      int[] kept = SlotPairs.pointsOf(isJoined, slots);
+      int[] kept = SlotPairing.pointsOf(isJoined, slots);
       points = points.take(kept);
       slots = RowNumbers.take(slots, kept);
     }
@@ -246,11 +246,6 @@ public final class StarAggregation {
         classes == null || classes.size() == tuples.size()
             ? tuples
             : tuples.merge(classes, pass.operands, Map.of());
-    return Iterators.transform(
-        SlotPairs.of(points, merged, slotCount),
-        pairs -> {
-          context.checkpoint();
-          return pass.rows(points, merged, pairs);
-        });
+    return new SlotPairing(pass, slotCount, context).rows(points, merged);
   }
 }

@@ -38,7 +38,8 @@ public final class GroupTable {
 
   void addRows(WeightedRows given, List<Integer> keyColumns) {
     Batch keyValues = given.rows().select(keyColumns);
-    int[] byEntries = groupsByEntries(keyValues);
+    int[] byEntries = 
+        given.hasOnlyUsedKeys() ? groupsByAllEntries(keyValues) : groupsByEntries(keyValues);
     if (byEntries != null) {
       values.makeRoom(size());
       values.add(given, GroupRuns.of(byEntries));
@@ -53,6 +54,18 @@ public final class GroupTable {
             ? GroupRuns.of(groups)
             : new GroupRuns(
                 Ints.concat(runStarts, new int[] {keyValues.size()}), groups, groups.length));
+  }
+
+  private int[] groupsByAllEntries(Batch keyValues) {
+    List<Vector> entries =
+        keyValues.columns().stream().map(key -> ((DictionaryVector) key).dictionary()).toList();
+    int[] groupOfEntry = groupsOf(new Batch(entries.getFirst().size(), entries));
+    int[] ids = ((DictionaryVector) keyValues.column(0)).ids();
+    int[] groups = new int[ids.length];
+    for (int row = 0; row < groups.length; row++) {
+      groups[row] = groupOfEntry[ids[row]];
+    }
+    return groups;
   }
 
   /**

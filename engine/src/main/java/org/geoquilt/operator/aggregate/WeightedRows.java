@@ -13,8 +13,11 @@ import org.geoquilt.data.vector.BatchSource;
  * @param added the positions of the calls that take these rows; null for all
  * @param states by the position of a call, what it merges in place of each row. Weights do not
  *     apply to them
+ * @param hasOnlyUsedKeys whether the keys are dictionaries with the same ids, none of them -1, and
+ *     each entry has the keys of some row
  */
-public record WeightedRows(Batch rows, long[] weights, BitSet added, Map<Integer, Batch> states) {
+public record WeightedRows(
+    Batch rows, long[] weights, BitSet added, Map<Integer, Batch> states, boolean hasOnlyUsedKeys) {
   /** Gives such rows one batch after another, and then null. */
   public interface Source extends AutoCloseable {
     WeightedRows next();
@@ -25,7 +28,7 @@ public record WeightedRows(Batch rows, long[] weights, BitSet added, Map<Integer
 
   /** Each row counts once, for every call. */
   public static WeightedRows of(Batch rows) {
-    return new WeightedRows(rows, null, null, Map.of());
+    return new WeightedRows(rows, null, null, Map.of(), false);
   }
 
   public static Source plain(BatchSource input) {

@@ -154,7 +154,7 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     int end = selection.highest() + 1;
     if (selection.consecutive()) {
       copy(selection.lowest(), end, values, 0);
-    } else if (end - selection.lowest() > WINDOW_ROWS && selection.ascends()) {
+    } else if (end - selection.lowest() > Scratch.MOST_KEPT && selection.ascends()) {
       readInWindows(selection.rows(), values);
     } else if (end > 0) {
       read(0, selection.existing(), selection.rows().length, selection.lowest(), end, values);

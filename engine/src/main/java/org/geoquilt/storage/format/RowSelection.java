@@ -39,11 +39,14 @@ record RowSelection(int[] rows, int lowest, int highest, boolean padded, boolean
 
   /** Whether each row is greater than the one before, and none is -1. */
   boolean ascends() {
-    int signs = 0;
-    for (int i = 1; i < rows.length; i++) {
-      signs |= rows[i] - rows[i - 1] - 1;
+    int previous = -1;
+    for (int row : rows) {
+      if (row <= previous) {
+        return false;
+      }
+      previous = row;
     }
-    return signs >= 0 && !padded;
+    return true;
   }
 
   /** The rows, with one that exists in place of each -1. */
