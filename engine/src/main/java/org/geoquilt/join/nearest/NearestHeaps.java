@@ -16,6 +16,7 @@ import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.SortKey;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.Point;
 
 /** Top-k by bounded heaps: for each row of a batch, the nearest neighbours seen so far. */
 final class NearestHeaps {
@@ -75,11 +76,11 @@ final class NearestHeaps {
     }
   }
 
-  /** A shape is counted once, however many heaps hold it. */
+  /** A shape is counted once, however many heaps hold it. A point is too small to look up. */
   private void account(Entry entry, int change) {
     long bytes = ENTRY_BYTES;
     for (Object value : entry.neighbour) {
-      boolean shared = value instanceof Geometry shape && otherHolders(shape, change) > 0;
+      boolean shared = value instanceof Geometry shape && !(shape instanceof Point) && otherHolders(shape, change) > 0;
       bytes += shared ? 0 : HeapSize.ofValue(value);
     }
     memory.add(change * bytes);

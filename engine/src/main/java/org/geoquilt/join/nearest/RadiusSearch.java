@@ -125,13 +125,21 @@ final class RadiusSearch {
     Batch probes = probes(batch, RowNumbers.range(0, batch.size()), 0);
     Plan side = withKeysOf(probes, plan.edge().side().asPlan());
     List<Type> types = PlanBuilder.concat(plan.input().types(), NearestSearch.ADDED_COLUMNS);
-    Join byKeys = new Join(JoinKind.INNER, new Values(types, probes), side, order.equalities);
+    // The few probes are hashed and the side streams past them, so its shapes stay undecoded.
+    int own = types.size();
+    int theirs = PlanBuilder.width(side);
+    Expr equal = order.equalities.renumber(column -> column < own ? column + theirs : column - own);
+    Join byKeys = new Join(JoinKind.INNER, side, new Values(types, probes), equal);
+    List<Integer> probesFirst =
+        PlanBuilder.concat(
+            PlanBuilder.positions(theirs, theirs + own), PlanBuilder.positions(0, theirs));
     // Each row of the side is in some pair, so one that is cut off shows as too many pairs.
     BatchSource rows = new LimitOperator(open(side), 0, LongMath.saturatedAdd(mostPairs, 1));
     long count = 0;
     try (BatchSource found =
-        new HashJoin(byKeys, BatchSource.of(List.of(probes)), rows, task.context, 0)) {
-      for (Batch pairs = found.next(); pairs != null; pairs = found.next()) {
+        new HashJoin(byKeys, rows, BatchSource.of(List.of(probes)), task.context, 0)) {
+      for (Batch joined = found.next(); joined != null; joined = found.next()) {
+        Batch pairs = joined.select(probesFirst);
         count += pairs.size();
         if (count > mostPairs) {
           return null;
