@@ -97,6 +97,12 @@ public final class JoinContext {
     return wider != null;
   }
 
+  /** Whether this very object of a plan reads other rows than an equal one would. */
+  @SuppressWarnings("ReferenceEquality") // A restriction goes by identity.
+  public boolean restricts(Scan scan) {
+    return wider != null && (scan == restricted || wider.restricts(scan));
+  }
+
   public StoredTable table(long id) {
     return tables.computeIfAbsent(id, _ -> new StoredTable(id, context));
   }

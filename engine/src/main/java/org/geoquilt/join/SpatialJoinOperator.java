@@ -223,8 +223,11 @@ public final class SpatialJoinOperator implements AutoCloseable {
     };
   }
 
-  /** The first column stays stored too, since a subjoin knows its rows by it. */
-  private BatchSource coalesced(BatchSource rows) {
+  /**
+   * Puts small batches together if they may probe other workers. The first column stays stored too,
+   * since a subjoin knows its rows by it.
+   */
+  public BatchSource coalesced(BatchSource rows) {
     int probe = plan.probe().geometry() instanceof Expr.Input input ? input.index() : 0;
     return new ProbeCoalescer(
         rows,

@@ -20,12 +20,13 @@ import org.geoquilt.expression.ir.Expr;
  * <p>The joined rows have the scan's columns, then one integer for the caller's own use, and then
  * the columns that the edges add.
  *
+ * @param source the scan, or for a {@linkplain #ofChain chain} any joins that begin with one
  * @param geometry the scan's column with the points
  * @param conditions of the joined rows, to be tested in this order
  * @param columns of the joined rows
  */
 public record StarJoin(
-    Scan scan, int geometry, List<JoinEdge> edges, List<Expr> conditions, List<Expr> columns) {
+    Plan source, int geometry, List<JoinEdge> edges, List<Expr> conditions, List<Expr> columns) {
   /** Returns plans whose rows together are those of this one. An outer join may be a union. */
   public static List<Plan> branchesOf(Plan rows) {
     return switch (rows) {
@@ -40,15 +41,11 @@ public record StarJoin(
 
   /** Returns nothing unless the plan is a projection of a filter of such joins. */
   public static Optional<StarJoin> of(Plan rows) {
-    Plan below = rows;
-    while (below instanceof Project project && Determinism.canMerge(project)) {
-      below = project.input();
-    }
-    Expr condition = below instanceof Filter filter ? filter.condition() : Expr.TRUE;
-    below = below instanceof Filter filter ? filter.input() : below;
-    if (!(below instanceof SpatialJoin last) || !isReady(last)) {
+    Filter top = filterOfJoins(rows);
+    if (top == null) {
       return Optional.empty();
     }
+    Plan below = top.input();
     List<JoinEdge> edges = new ArrayList<>();
     while (below instanceof SpatialJoin(Plan input, JoinEdge edge)) {
       edges.addFirst(edge);
@@ -57,14 +54,49 @@ public record StarJoin(
     return below instanceof Scan scan
             && edges.getFirst().probe().geometry() instanceof Expr.Input(int geometry, _)
             && edges.stream().allMatch(edge -> treatsPointsAlike(edge, geometry))
-            && Determinism.canMove(condition)
-        ? Optional.of(lifting(scan, geometry, edges, condition, ProjectionChain.of(rows).columns()))
-            .filter(star -> star.columns.stream().noneMatch(StarJoin::mayBeLarge))
+        ? lifting(scan, geometry, edges, top.condition(), ProjectionChain.of(rows).columns())
             .filter(
                 star ->
                     star.columnsOfEdges().stream()
                         .noneMatch(column -> scan.types().get(column).isSpatial()))
         : Optional.empty();
+  }
+
+  /**
+   * Returns a star of one edge, if the last join is an inner one whose side has a subjoin that can
+   * multiply its rows. Its "points" are the rows of that join's input, whatever their shapes are.
+   */
+  public static Optional<StarJoin> ofChain(Plan rows) {
+    Filter top = filterOfJoins(rows);
+    return top != null
+            && top.input() instanceof SpatialJoin(Plan input, JoinEdge edge)
+            && edge.kind() == JoinKind.INNER
+            && edge.side() instanceof JoinSide.IndexedSide side
+            && side.edges().stream().anyMatch(nested -> nested.kind().outputsRight())
+            && Determinism.isRepeatable(top)
+            && edge.probe().geometry() instanceof Expr.Input(int geometry, _)
+        ? lifting(
+            input, geometry, List.of(edge), top.condition(), ProjectionChain.of(rows).columns())
+        : Optional.empty();
+  }
+
+  /** Returns what lies below a plan's projections as a filter of ready joins, or else null. */
+  private static Filter filterOfJoins(Plan rows) {
+    Plan below = rows;
+    while (below instanceof Project project && Determinism.canMerge(project)) {
+      below = project.input();
+    }
+    Filter top = below instanceof Filter filter ? filter : new Filter(below, Expr.TRUE);
+    return top.input() instanceof SpatialJoin last
+            && isReady(last)
+            && Determinism.canMove(top.condition())
+        ? top
+        : null;
+  }
+
+  /** Returns the source of a star that is no {@linkplain #ofChain chain}. */
+  public Scan scan() {
+    return (Scan) source;
   }
 
   /** A quick test of whether any branch of a plan may be a star. */
@@ -95,11 +127,11 @@ public record StarJoin(
   }
 
   /** Returns the scan's columns that an edge reads, unless it only probes with the points. */
-  private static BitSet readBy(JoinEdge edge, int geometry, Scan scan) {
+  private static BitSet readBy(JoinEdge edge, int geometry, Plan source) {
     BitSet read = edge.residual().inputs();
     read.or(edge.probesWith(geometry) ? new BitSet() : edge.probe().geometry().inputs());
     read.or(edge.probe().distance() == null ? new BitSet() : edge.probe().distance().inputs());
-    return read.get(0, scan.types().size());
+    return read.get(0, source.types().size());
   }
 
   /**
@@ -107,7 +139,7 @@ public record StarJoin(
    */
   public List<Integer> columnsOfEdges() {
     BitSet read = new BitSet();
-    edges.forEach(edge -> read.or(readBy(edge, geometry, scan)));
+    edges.forEach(edge -> read.or(readBy(edge, geometry, source)));
     return read.stream().boxed().toList();
   }
 
@@ -123,12 +155,12 @@ public record StarJoin(
   }
 
   /** A term that may fail must not see the rows that a lifted one would have dropped. */
-  private static boolean staysInEdge(Expr term, Scan scan) {
-    return !reads(term, scan) && !Expressions.mayFail(term);
+  private static boolean staysInEdge(Expr term, Plan source) {
+    return !reads(term, source) && !Expressions.mayFail(term);
   }
 
-  private static boolean reads(Expr expression, Scan scan) {
-    return !expression.inputs().get(0, scan.types().size()).isEmpty();
+  private static boolean reads(Expr expression, Plan source) {
+    return !expression.inputs().get(0, source.types().size()).isEmpty();
   }
 
   /** A whole batch of computed shapes or arrays may not fit in memory. */
@@ -139,9 +171,9 @@ public record StarJoin(
             || column.type().element() != null);
   }
 
-  private static StarJoin lifting(
-      Scan scan, int geometry, List<JoinEdge> edges, Expr condition, List<Expr> columns) {
-    IntUnaryOperator moved = column -> column < scan.types().size() ? column : column + 1;
+  private static Optional<StarJoin> lifting(
+      Plan source, int geometry, List<JoinEdge> edges, Expr condition, List<Expr> columns) {
+    IntUnaryOperator moved = column -> column < source.types().size() ? column : column + 1;
     List<JoinEdge> bare = new ArrayList<>();
     List<Expr> lifted = new ArrayList<>();
     int firstLifted = edges.size();
@@ -152,17 +184,19 @@ public record StarJoin(
       boolean lifts = edge.kind() == JoinKind.INNER && bare.size() >= firstLifted - 1;
       Map<Boolean, List<Expr>> terms =
           edge.residual().conjuncts().stream()
-              .collect(Collectors.partitioningBy(term -> !lifts || staysInEdge(term, scan)));
+              .collect(Collectors.partitioningBy(term -> !lifts || staysInEdge(term, source)));
       bare.add(edge.withResidual(Expr.and(terms.get(true))).renumber(moved));
       lifted.add(Expr.and(terms.get(false)).renumber(moved));
     }
     lifted.add(condition.renumber(moved));
-    return new StarJoin(
-        scan, geometry, bare, lifted, columns.stream().map(each -> each.renumber(moved)).toList());
+    List<Expr> shown = columns.stream().map(each -> each.renumber(moved)).toList();
+    return shown.stream().anyMatch(StarJoin::mayBeLarge)
+        ? Optional.empty()
+        : Optional.of(new StarJoin(source, geometry, bare, lifted, shown));
   }
 
   /** Returns the position of the caller's integer, which is the number of the scan's columns. */
   public int slotColumn() {
-    return scan.types().size();
+    return source.types().size();
   }
 }

@@ -52,11 +52,28 @@ class StarAggregationTest {
 
   @Test
   void testFastPathsChangeNoAnswer() {
-    long preAggregated = LongStream.range(0, SEEDS).parallel().map(s -> new Trial(s).run()).sum();
+    long preAggregated =
+        LongStream.range(0, SEEDS).parallel().map(s -> new Trial(s, false).run()).sum();
     assertThat(preAggregated).isGreaterThan(SEEDS);
   }
 
+  @Test
+  void testSlotsOfChainsChangeNoAnswer() {
+    long slotted =
+        LongStream.range(0, 4 * SEEDS)
+            .parallel()
+            .map(
+                seed -> {
+                  Trial trial = new Trial(seed, true);
+                  int _ = trial.run();
+                  return trial.cluster.rowsCounted("slots of a chain");
+                })
+            .sum();
+    assertThat(slotted).isGreaterThan(SEEDS);
+  }
+
   private static final class Trial {
+    private final boolean ofShapes;
     private final long seed;
     private final Random random;
     private final AwkwardShapes shapes;
@@ -64,7 +81,9 @@ class StarAggregationTest {
     private final Snapshot snapshot;
     private final ScatteredCluster cluster;
 
-    Trial(long seed) {
+    /** The largest table has points, or else shapes at the start of a chain. */
+    Trial(long seed, boolean ofShapes) {
+      this.ofShapes = ofShapes;
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L + 1);
       shapes = new AwkwardShapes(random);
@@ -74,7 +93,9 @@ class StarAggregationTest {
       Supplier<Geometry> areas = () -> odd && random.nextInt(6) == 0 ? shapes.any() : area();
       tables =
           List.of(
-              new RandomTable(1, random, points, 12_000, seed % 3 == 0),
+              ofShapes
+                  ? new RandomTable(1, random, odd ? shapes::any : shapes::shape, 120)
+                  : new RandomTable(1, random, points, 12_000, seed % 3 == 0),
               new RandomTable(2, random, areas, 9),
               new RandomTable(3, random, areas, 5));
       snapshot =
@@ -86,7 +107,7 @@ class StarAggregationTest {
     int run() {
       int preAggregated = 0;
       for (int query = 0; query < 3; query++) {
-        Plan joined = joins();
+        Plan joined = ofShapes ? chain() : joins();
         Plan rows = withArguments(joined);
         List<Integer> keys = keys(joined.types().size());
         List<AggregateCall> calls = calls(rows, joined.types().size());
@@ -155,6 +176,32 @@ class StarAggregationTest {
                   List.of(condition, call("<=", own, new Expr.Input(width + N, Type.INTEGER))));
         }
         plan = new Join(pick(KINDS), plan, sometimesFiltered(table.scan()), condition);
+      }
+      return plan;
+    }
+
+    /** The first table meets the second, and the second the third. */
+    private Plan chain() {
+      Plan plan = sometimesFiltered(tables.getFirst().scan());
+      if (random.nextInt(4) == 0) {
+        plan = new Filter(plan, window(column(plan, GEOMETRY)));
+      }
+      for (RandomTable table : tables.subList(1, 3)) {
+        int width = plan.types().size();
+        Expr own = column(plan, width - 3 + GEOMETRY);
+        Expr other = new Expr.Input(width + GEOMETRY, Type.GEOMETRY);
+        Expr distance = new Expr.Constant(Box.of(area()).margin() / 16, Type.DOUBLE);
+        List<Expr> terms = new ArrayList<>();
+        terms.add(
+            random.nextInt(3) == 0
+                ? call("st_dwithin", other, own, distance)
+                : call(pick(PREDICATES), other, own));
+        if (random.nextInt(4) == 0) {
+          Expr earlier = column(plan, 3 * random.nextInt(width / 3) + N);
+          terms.add(call("<=", earlier, new Expr.Input(width + N, Type.INTEGER)));
+        }
+        JoinKind kind = width > 3 && random.nextInt(4) == 0 ? JoinKind.LEFT : JoinKind.INNER;
+        plan = new Join(kind, plan, sometimesFiltered(table.scan()), Expr.and(terms));
       }
       return plan;
     }

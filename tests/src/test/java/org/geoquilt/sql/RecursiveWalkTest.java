@@ -90,7 +90,8 @@ class RecursiveWalkTest {
   @Test
   void aLateStepFailsAsItsQueryWould() {
     String step = "ALL SELECT r.id, r.geom, 1 / (70 - r.id) FROM walk w, reach r WHERE ";
-    assertThat(Transcript.answer(connection, walk(step + "r.upstream = w.id"))).isEqualTo("error 22012");
+    assertThat(Transcript.answer(connection, walk(step + "r.upstream = w.id")))
+        .isEqualTo("error 22012");
   }
 
   @Test

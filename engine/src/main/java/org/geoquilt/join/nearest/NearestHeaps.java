@@ -80,7 +80,10 @@ final class NearestHeaps {
   private void account(Entry entry, int change) {
     long bytes = ENTRY_BYTES;
     for (Object value : entry.neighbour) {
-      boolean shared = value instanceof Geometry shape && !(shape instanceof Point) && otherHolders(shape, change) > 0;
+      boolean shared =
+          value instanceof Geometry shape
+              && !(shape instanceof Point)
+              && otherHolders(shape, change) > 0;
       bytes += shared ? 0 : HeapSize.ofValue(value);
     }
     memory.add(change * bytes);

@@ -10,6 +10,7 @@ import org.geoquilt.join.JoinContext;
 import org.geoquilt.join.SpatialJoinOperator;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.scan.SegmentScan;
@@ -26,8 +27,17 @@ final class JoinPipeline implements BatchSource {
   private final List<SpatialJoinOperator> joins = new ArrayList<>();
   private BatchSource rows;
 
+  /** Null unless the caller probes it with the pipeline's rows. */
+  private final SpatialJoinOperator following;
+
   JoinPipeline(Plan plan, JoinContext task) {
+    this(plan, null, task);
+  }
+
+  /** Gives the input of one more join, which tells the scan what it needs but is not run. */
+  JoinPipeline(Plan plan, SpatialJoinOperator following, JoinContext task) {
     this.task = task;
+    this.following = following;
     Plan below = plan;
     while (below instanceof SpatialJoin(Plan input, JoinEdge edge)) {
       joins.addFirst(new SpatialJoinOperator(edge, task));
@@ -49,20 +59,23 @@ final class JoinPipeline implements BatchSource {
 
   private BatchSource read(Scan scan) {
     List<SegmentScan> splits = task.segmentScans(scan);
-    boolean present = joins.stream().anyMatch(join -> join.plan.atReferencePoint());
+    List<SpatialJoinOperator> all =
+        following == null ? joins : PlanBuilder.concat(joins, List.of(following));
+    boolean present = all.stream().anyMatch(join -> join.plan.atReferencePoint());
     Iterator<Batch> batches =
         TracedBatches.of(
             present
-                ? PresentShapes.read(scan, splits, joins, task.context)
-                : homeRows(scan, splits),
+                ? PresentShapes.read(scan, splits, all, task.context)
+                : homeRows(scan, splits, all),
             task.context.trace());
     return () -> batches.hasNext() ? batches.next() : null;
   }
 
-  private Iterator<Batch> homeRows(Scan scan, List<SegmentScan> splits) {
-    SplitReader reader = new SplitReader(scan, joins, task.context);
+  private Iterator<Batch> homeRows(
+      Scan scan, List<SegmentScan> splits, List<SpatialJoinOperator> all) {
+    SplitReader reader = new SplitReader(scan, all, task.context);
     return Iterators.concat(
-        Iterators.transform(new SplitOrder(joins, task).of(scan, splits), reader::rows));
+        Iterators.transform(new SplitOrder(all, task).of(scan, splits), reader::rows));
   }
 
   @Override

@@ -37,6 +37,9 @@ final class StarPipeline implements WeightedRows.Source {
   /** The rows of the joins in hand if they are no star, or else the tuples of the batch in hand. */
   private BatchSource open;
 
+  /** Null unless the joins in hand are a chain. */
+  private ChainSlots slots;
+
   StarPipeline(PartialAggregate grouping, JoinContext task) {
     this.grouping = grouping;
     rows =
@@ -64,12 +67,10 @@ final class StarPipeline implements WeightedRows.Source {
     closeJoins();
     StarJoin star = StarJoin.of(joined).orElse(null);
     if (star == null) {
-      BatchSource pairs =
-          task.isRestricted()
-              ? OperatorFactory.open(
-                  joined, task.context, (chain, _, _) -> new JoinPipeline(chain, task))
-              : task.opener.apply(joined);
-      return Iterators.transform(read(pairs), WeightedRows::of);
+      return StarJoin.ofChain(joined)
+          .filter(chain -> ChainSlots.serves(chain, task))
+          .map(chain -> joinChain(chain, task))
+          .orElseGet(() -> joinPairs(joined, task));
     }
     star.edges().forEach(edge -> joins.add(new SpatialJoinOperator(edge, task)));
     SplitReader splits = new SplitReader(star.scan(), joins, task.context);
@@ -87,6 +88,23 @@ final class StarPipeline implements WeightedRows.Source {
           }
           return flatMap(tuples(points.probes()), tuples -> aggregation.rows(points, tuples));
         });
+  }
+
+  private Iterator<WeightedRows> joinPairs(Plan joined, JoinContext task) {
+    BatchSource pairs =
+        task.isRestricted()
+            ? OperatorFactory.open(
+                joined, task.context, (chain, _, _) -> new JoinPipeline(chain, task))
+            : task.opener.apply(joined);
+    return Iterators.transform(read(pairs), WeightedRows::of);
+  }
+
+  private Iterator<WeightedRows> joinChain(StarJoin chain, JoinContext task) {
+    joins.add(new SpatialJoinOperator(chain.edges().getFirst(), task));
+    slots = new ChainSlots(chain, new JoinPipeline(chain.source(), joins.getFirst(), task), task);
+    StarAggregation aggregation = new StarAggregation(grouping, chain, task.context);
+    return flatMap(
+        slots, rows -> flatMap(tuples(rows.probes()), tuples -> aggregation.rows(rows, tuples)));
   }
 
   /** Joins one point of each slot, with its slot's number beside it. */
@@ -142,6 +160,10 @@ final class StarPipeline implements WeightedRows.Source {
   private void closeJoins() {
     joins.forEach(SpatialJoinOperator::close);
     joins.clear();
+    if (slots != null) {
+      slots.close();
+      slots = null;
+    }
     closeSource();
   }
 

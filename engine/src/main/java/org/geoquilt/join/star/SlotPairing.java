@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.Iterator;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.operator.key.RowsByCode;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.aggregate.WeightedRows;
+import org.geoquilt.operator.key.RowsByCode;
 
 /**
  * Gives a pass every pair of a point with a tuple of its slot. Each point is paired with its slot's
@@ -98,8 +98,7 @@ record SlotPairing(Pass pass, int slotCount, TaskContext context) {
   }
 
   /** A tuple's pairs are consecutive, so that a grouping by shapes sees runs. */
-  private static Iterator<SlotPairs> byTuple(
-RowsByCode points, int[] slotOfTuple, int[] some) {
+  private static Iterator<SlotPairs> byTuple(RowsByCode points, int[] slotOfTuple, int[] some) {
     int[] starts = points.starts();
     int[] sorted = points.rows();
     return new AbstractIterator<>() {

@@ -38,7 +38,7 @@ public final class GroupTable {
 
   void addRows(WeightedRows given, List<Integer> keyColumns) {
     Batch keyValues = given.rows().select(keyColumns);
-    int[] byEntries = 
+    int[] byEntries =
         given.hasOnlyUsedKeys() ? groupsByAllEntries(keyValues) : groupsByEntries(keyValues);
     if (byEntries != null) {
       values.makeRoom(size());
