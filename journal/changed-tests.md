@@ -671,6 +671,8 @@ Its old and its new form both say `BUG` for release 0.3, with the same status of
 **`HotRegionsTest`** follows [the new rule for moves](moves-only-for-saturation.md). It demands a move after 150 s of saturation where it demanded one after 45 or 90 s, and none for a slight imbalance where it demanded one within four minutes. That is a weaker promise of relief, made on purpose.
 Its windows of time are as narrow as before, and it now also forbids moves for heat that passes or that merges explain. `bench/hot-group` is unchanged.
 
+A reader who changed neither judged these two. The rejoin case is as strict: it has the same steps, waits and verdict, and its cut drops more. `HotRegionsTest` is exact about the new rule, with windows of 4 to 10 s, but **P228 is weaker** than it was. No release had the earlier rule.
+
 ## Orders that told places, and shapes without one answer
 
 **`HiddenRowsTest`** proved that its table does not lie in the order of loading by an administrator's `SELECT id` from the blurring view. That result [is now sorted](order-of-a-select.md), so the test selects the exact places too.
