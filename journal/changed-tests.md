@@ -649,6 +649,8 @@ The author of these changes wrote no product code.
 - **`faults/check`'s last episode** calls `system.forget_lost_commits()` if the run has forced a recovery, and then demands all space back as before. That is **weaker** for those runs, as P55 now is. A run without a forced recovery gets no such help.
 - **`forced-recovery-freezes-rows`** waits for `settle` before it kills two gateways, and no longer after. Its trigger and verdict are the same.
 - **The outside trial of P8** expected 23G01 for another user. `try-labels-and-queues` has each of its statements, with one exact code each, and adds the command `load`. `direct-trials` had already replaced the trials of P32, P36 and P71.
+- **The trial of P184** allowed half a million characters beyond the ration, and passed only while earlier trials had used some of it. The first 16,384 characters of each change are free, which makes 1.1 million here. The trial now counts so, and allows nothing beyond that.
+- **`try-directly`** runs in two halves, each on a cluster of its own. After the trial of P6, whose labelled load has lost its table, the restore of P61 rightly asks for `--stored` (P205).
 - **The outside judges** count every 40P01 as a violation, and demand the space of dropped tables even under a day of history. `faults/every-promise deadlocks` judges their violations again. It excuses a 40P01 only by a cycle of waits, and leaves the space to the run without history.
 
 ## The cases that were deleted
@@ -680,3 +682,6 @@ A reader who changed neither judged these two. The rejoin case is as strict: it 
 **`ParallelExportTest`** demanded rows in every shard of a `UNION ALL` of ids. Those shards were areas of the map. It now demands that of the same union with its shapes, and compares the rows of both.
 
 **`ExtremeShapesTest`** had two expected failures, which demanded one of [PostGIS's several answers](bugs/small-shape-differences.md). `ShapesWithoutOneAnswerTest` has the same inputs. It demands that PostGIS gives several answers, that ours is one of them, and that three plans agree.
+
+A reader who changed none of them judged these three. `HiddenRowsTest` is as strict, since only its proof of the scene changed. `ParallelExportTest` is rightly changed, and keeps the old query's comparison.
+The two tests of shapes are **looser on purpose**: for the same input, PostGIS's own answer is no longer demanded, but any that it gives for another start of the ring. The manual lists both differences, so they are limits and not mended bugs. `VectorTilesAgainstPostgisTest` is stricter.
