@@ -14,3 +14,6 @@ A query's own limits refuse it at the door only if the pace rests on as many tur
 
 **What remains.** A queued query with a `statement_timeout` still leaves with 53000 once less of it is left than its user's queries usually run for, though never before half of it.
 An unusually quick one could then have been answered. Without that rule, a long queue starts every query just before its timeout, and answers none.
+
+**Under overload,** two clusters of one worker ran side by side, with 300 queries offered a second and a `queue_timeout` of 1 s. In three runs of 15 s, the old build answered 263, 290 and 271 a second, and the new one 277, 294 and 211.
+The windows' p99 was 0.8, 0.6 and 2.1 s against 1.8, 0.2 and 2.8. The machine's load was about 300, so this shows only that both still shed wide queries, and leave none unanswered.
