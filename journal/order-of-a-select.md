@@ -38,9 +38,11 @@ Two workers had Atlas at scale 0.00025, on a machine with a load of over 300. Th
 
 Of Atlas's ten queries and 600 of `variety`, 564 kept their plans. The other 46, among them `burned_reserves`, only gained keys that break ties in their last sort. That was before two coordinates counted as a place, which spares the listings among them.
 
+A cursor over a cross join of ids had its first rows at once. Now it waits for a run: 0.8 s for a million rows with 15,000, and 12 s for three tables of 5,000, since a run has at least one row of the first table. Each is one run.
+
 ## What is left
 
-The manual states the first three, and `geoquilt.keep_row_order` closes all four.
+The manual states these, and `geoquilt.keep_row_order` closes them.
 
 - **Rows with their exact places** come by place. A table that a client loads from them is like one from a file sorted by place, or one that PostgreSQL has clustered: a view that blurs it later shows that order.
 - **The ungrouped pairs of a spatial join** come by place unless a column blurs one, as they do from PostGIS's index. They are the main large result, and sorted, a join that multiplies its rows gave its first after 5.6 s.
