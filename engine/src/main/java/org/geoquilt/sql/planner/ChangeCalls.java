@@ -109,7 +109,9 @@ record ChangeCalls(QueryPlanner planner) {
                 () -> SqlException.unsupported(call.name() + " of a table that is not a constant"));
     String label = call.name().substring(call.name().indexOf('.') + 1);
     if (!bindings.withRows()) {
-      return bindings.bindChanges(label, describedTable(table, values), Optional.empty());
+      return bindings
+          .relations()
+          .bindChanges(label, describedTable(table, values), Optional.empty());
     }
     TableVersions versions =
         planner
@@ -131,7 +133,7 @@ record ChangeCalls(QueryPlanner planner) {
             call.name().equals(ADDED) ? difference.added() : difference.removed(),
             versions);
     requireUsageOfSchema(rows.table(), rows.version());
-    return bindings.bindChanges(label, rows.table(), Optional.of(rows));
+    return bindings.relations().bindChanges(label, rows.table(), Optional.of(rows));
   }
 
   private static PastSnapshot until(List<Optional<String>> values, TableVersions versions) {

@@ -350,7 +350,7 @@ final class FunctionBody {
           "Write its strings that have backslashes as E'...'.");
     }
     for (CallSite call : calls()) {
-      String name = StatementBindings.withoutPublic(call.name());
+      String name = SessionCalls.withoutPublic(call.name());
       names.environment().requireNoEffect(name);
       if (List.of("nextval", "setval").contains(name)) {
         throw SqlException.unsupported(name + "() in a function");

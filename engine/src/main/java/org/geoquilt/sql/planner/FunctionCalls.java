@@ -99,7 +99,7 @@ final class FunctionCalls {
               arguments ->
                   bindings
                       .environment()
-                      .call(StatementBindings.withoutPublic(name), arguments)
+                      .call(SessionCalls.withoutPublic(name), arguments)
                       .isPresent());
     } catch (SqlException _) {
       return true;

@@ -54,7 +54,9 @@ public final class PolicyColumns {
                 false,
                 ColumnNames.ROW_ID)
             .forPolicyOf(table, false, sources);
-    bindings.bind(RowSecurity.CANDIDATES, table.columns(), BoundTable.whole(table).scan());
+    bindings
+        .relations()
+        .bind(RowSecurity.CANDIDATES, table.columns(), BoundTable.whole(table).scan());
     List<Token> start =
         Lexer.tokens(
             "SELECT 1 FROM %s AS %s WHERE"

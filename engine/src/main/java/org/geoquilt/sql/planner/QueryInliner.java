@@ -292,7 +292,7 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
   }
 
   private static boolean isVolatile(CallSite call) {
-    String name = StatementBindings.withoutPublic(call.name());
+    String name = SessionCalls.withoutPublic(call.name());
     return new CallMeaning.Function(name).isVolatile()
         || name.matches("(next|set|curr|last)val|clock_timestamp|set_config");
   }

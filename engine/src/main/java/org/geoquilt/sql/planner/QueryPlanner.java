@@ -92,14 +92,16 @@ record QueryPlanner(
   Map<TableName, SourceTable> tablesOf(NodeFactory nodes) {
     Map<TableName, SourceTable> tables = new HashMap<>();
     for (TableName table : nodes.tables()) {
-      if (bindings.find(table)) {
+      if (bindings.relations().find(table)) {
         tables.put(
             table,
             new SourceTable(
-                bindings.columns(table), bindings.key(table), bindings.isRecursive(table)));
+                bindings.columns(table),
+                bindings.relations().key(table),
+                bindings.relations().isRecursive(table)));
       }
     }
-    bindings.checkQualifiers(nodes);
+    bindings.relations().checkQualifiers(nodes);
     return tables;
   }
 
@@ -128,7 +130,7 @@ record QueryPlanner(
       if (bindings.withRows()) {
         relations.requirePrintable(algebra.root(), columns.size());
       }
-      origins.add(bindings.originOf(ColumnLineage.of(algebra.root(), columns.size())));
+      origins.add(bindings.relations().originOf(ColumnLineage.of(algebra.root(), columns.size())));
       String name = ColumnNames.shown(algebra.names().get(columns.size()));
       List<String> modifiers = kept.of(algebra.root(), columns.size(), column.type());
       boolean collated = relations.isCollated(algebra.root(), columns.size());

@@ -127,7 +127,7 @@ public final class RowSecurity {
             table,
             rows instanceof Scan,
             sourcesOf(query, table, user.environment().present().snapshot().namespace()));
-    inner.bind(CANDIDATES, table.columns(), rows);
+    inner.relations().bind(CANDIDATES, table.columns(), rows);
     // A reader must not move a policy's dates and times by choosing another time zone.
     return SessionZone.withUtcLiterals(
         () -> new QueryPlanner(inner.environment(), inner).untyped(new Statement.Query(query)));

@@ -10,10 +10,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.core.TableScan;
-import org.geoquilt.catalog.Privilege;
-import org.geoquilt.catalog.Schema;
-import org.geoquilt.catalog.Sequence;
-import org.geoquilt.catalog.SequencePosition;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.ViewSource;
 import org.geoquilt.data.type.Column;
@@ -22,7 +18,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
@@ -31,7 +26,6 @@ import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.translator.Bindings;
-import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.Placeholders;
 import org.geoquilt.sql.translator.RecheckMarks;
 import org.geoquilt.sql.translator.ViewQuery;
@@ -41,7 +35,11 @@ import org.geoquilt.sql.tree.Literals;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 
-/** The symbol table of one statement. A table that it names twice has the same rows twice. */
+/**
+ * The scope of one statement, or of a view, policy or function within it: its parameters, its
+ * rights and how it is being planned. {@link RelationBindings} knows its tables, and {@link
+ * SessionCalls} and {@link FunctionCalls} its functions.
+ */
 final class StatementBindings implements Bindings {
   private static final int MAX_VIEW_DEPTH = 16;
 
@@ -52,15 +50,10 @@ final class StatementBindings implements Bindings {
   private final Parameters parameters;
   private final boolean withRows;
   private final String rowId;
-  private final Map<TableName, BoundRelation> relations = new HashMap<>();
-  private final Set<TableName> recursive = new HashSet<>();
+  private final RelationBindings relations;
+  private final SessionCalls sessionCalls = new SessionCalls(this);
   private final Map<Integer, Type> usingTypes = new HashMap<>();
 
-  private final Map<TableName, List<String>> keys = new HashMap<>();
-  private final Map<TableName, BoundTable> stored = new HashMap<>();
-  private final Map<TableName, ViewQuery> views = new HashMap<>();
-  private final Map<TableName, Optional<ChangedRows>> changes = new HashMap<>();
-  private final SchemaQualifiers qualifiers = new SchemaQualifiers();
   private final Map<CallMeaning.Literal, Expr.Constant> literals = new HashMap<>();
 
   /**
@@ -81,8 +74,6 @@ final class StatementBindings implements Bindings {
   private boolean ignoresSearchPath;
   private boolean iterates;
   private boolean storesRows;
-  private boolean hasAliasOfOid;
-  private boolean aliasesAsText;
 
   /** The levels of nesting in all the views that lead here. */
   private int viewLevels;
@@ -94,6 +85,7 @@ final class StatementBindings implements Bindings {
     this.parameters = parameters;
     this.withRows = withRows;
     this.rowId = rowId;
+    relations = new RelationBindings(this, rowId);
     // As in PostgreSQL, privileges are checked when a statement runs, and not when it is described.
     access =
         new TableAccess(
@@ -112,83 +104,31 @@ final class StatementBindings implements Bindings {
     return functions;
   }
 
+  RelationBindings relations() {
+    return relations;
+  }
+
+  List<ViewSource> sources() {
+    return sources;
+  }
+
+  StatementClock clock() {
+    return clock;
+  }
+
+  boolean ignoresSearchPath() {
+    return ignoresSearchPath;
+  }
+
   NameResolver names() {
     return ignoresSearchPath
         ? new NameResolver(environment, SearchPath.PUBLIC)
         : environment.names();
   }
 
-  /** Whether there is such a table. If so, the other methods know it from now on. */
-  boolean find(TableName table) {
-    if (relations.containsKey(table)) {
-      return true;
-    }
-    Optional<ViewSource> source = ViewText.sourceOf(table, sources);
-    if (source.isPresent()) {
-      var used = environment.snapshot().namespace().relation(source.get().oid()).orElseThrow();
-      relations.put(
-          table,
-          used instanceof Sequence sequence
-              ? stateOf(sequence)
-              : stored(table, BoundTable.of(source.get(), (Table) used)));
-      return true;
-    }
-    NameResolver names = names();
-    Optional<String> schema = names.schemaHaving(table);
-    schema.ifPresent(
-        found -> {
-          qualifiers.noteFound(table, found);
-          if (withRows && viewDepth == 0 && !Schema.SYSTEM.contains(found)) {
-            environment
-                .snapshot()
-                .namespace()
-                .schema(found)
-                .filter(each -> !each.isTemporary())
-                .ifPresent(each -> access.rights().require(Privilege.USAGE, each));
-          }
-          relations.put(
-              table,
-              names
-                  .find(new TableName(found, table.name()))
-                  .map(
-                      known ->
-                          known instanceof Sequence sequence
-                              ? stateOf(sequence)
-                              : stored(table, BoundTable.whole(NameResolver.asTable(known))))
-                  .or(() -> virtual(found, table.name()))
-                  .orElseThrow());
-        });
-    return schema.isPresent();
-  }
-
-  /** A view was checked when it was made. */
-  void checkQualifiers(NodeFactory nodes) {
-    if (viewDepth == 0) {
-      qualifiers.check(nodes, environment);
-    }
-  }
-
   /** Makes a name mean these rows from now on, and returns them. */
   Plan bind(String name, List<Column> columns, List<Batch> rows) {
-    recursive.add(new TableName(null, name));
-    TableName table = new TableName(null, name);
-    views.remove(table);
-    stored.remove(table);
-    relations.put(table, BoundRelation.ofBatches(columns, rows));
-    return rows(table);
-  }
-
-  /** Makes a name mean a plan, which has these columns and then an id. */
-  void bind(TableName name, List<Column> columns, Plan rows) {
-    relations.put(name, BoundRelation.of(columns, ColumnNames.ROW_ID, () -> rows));
-  }
-
-  /** Returns a new name for a table's changed rows, which are absent if it is only described. */
-  TableName bindChanges(String label, Table table, Optional<ChangedRows> rows) {
-    TableName name = new TableName("pg_changes_" + changes.size(), label);
-    changes.put(name, rows);
-    relations.put(name, stored(name, BoundTable.whole(table)));
-    return name;
+    return relations.bind(name, columns, rows);
   }
 
   /** Whether the query is that of a view or a policy. */
@@ -325,22 +265,6 @@ final class StatementBindings implements Bindings {
     return withRows;
   }
 
-  /** The columns of a stored table's primary key; none if there is no such thing. */
-  List<String> key(TableName table) {
-    return keys.getOrDefault(table, List.of());
-  }
-
-  /** None for a row's id, or a column of a system table. */
-  ColumnOrigin originOf(ColumnLineage lineage) {
-    return lineage instanceof ColumnLineage.Read(TableName name, int index)
-            && stored.containsKey(name)
-            && index < stored.get(name).table().columns().size()
-        ? new ColumnOrigin(
-            stored.get(name).table().oid(),
-            stored.get(name).table().columnIds().shown().ids().get(index))
-        : ColumnOrigin.NONE;
-  }
-
   ViewQuery queryOf(Table view) {
     Statement.Query query =
         new Statement.Query(
@@ -392,83 +316,29 @@ final class StatementBindings implements Bindings {
     return inner;
   }
 
-  private Optional<BoundRelation> virtual(String schema, String name) {
-    access.checkCanReadSystemTable(schema + "." + name);
-    return environment
-        .virtualTable(schema, name)
-        .map(
-            table ->
-                rowId.equals(RowIdColumn.TABLE_OID)
-                    ? BoundRelation.withOid(table, new TableName(schema, name), environment)
-                    : table)
-        .map(table -> BoundRelation.computed(table, withRows));
-  }
-
-  private BoundRelation stateOf(Sequence sequence) {
-    access.checkCanRead(sequence);
-    return BoundRelation.computed(
-        new VirtualTable(SequencePosition.COLUMNS, () -> environment.positionOf(sequence).row()),
-        withRows);
-  }
-
-  Optional<BoundTable> stored(TableName name) {
-    return Optional.ofNullable(stored.get(name));
-  }
-
-  private BoundRelation stored(TableName name, BoundTable bound) {
-    Table table = bound.table();
-    stored.put(name, bound);
-    if (table.view().filter(view -> !view.materialised()).isPresent()) {
-      views.put(name, queryOf(table));
-      return BoundRelation.of(table.columns(), ColumnNames.ROW_ID, null);
-    }
-    keys.put(name, viewDepth > 0 || environment.usesKeys() ? bound.primaryKey() : List.of());
-    String id = rowId.equals(RowIdColumn.TABLE_OID) ? ColumnNames.ROW_ID : rowId;
-    return BoundRelation.of(bound.columns(), id, bound::scan);
-  }
-
   @Override
   public List<Column> columns(TableName table) {
-    return relations.get(table).columns();
+    return relations.columns(table);
   }
 
   @Override
   public Plan rows(TableName table) {
-    return relations.get(table).rows().get();
+    return relations.rows(table);
   }
 
   @Override
   public Optional<ViewQuery> view(TableName table) {
-    return Optional.ofNullable(views.get(table));
+    return relations.view(table);
   }
 
   @Override
   public Plan permittedRows(TableName table, TableScan mention) {
-    if (!stored.containsKey(table)) {
-      return rows(table);
-    }
-    Plan rows =
-        changes
-            .getOrDefault(table, Optional.empty())
-            .map(some -> some.withoutSpared(access.of(some).rows(stored.get(table), mention, this)))
-            .orElseGet(() -> access.rows(stored.get(table), mention, this));
-    checkIsPopulated(stored.get(table).table());
-    return rows;
-  }
-
-  private void checkIsPopulated(Table table) {
-    if (withRows && table.awaitsRows()) {
-      throw new SqlException(
-          SqlState.NOT_IN_PREREQUISITE_STATE,
-          "materialized view \"" + table.name() + "\" has not been populated",
-          "Use the REFRESH MATERIALIZED VIEW command.",
-          null);
-    }
+    return relations.permittedRows(table, mention);
   }
 
   @Override
   public Supplier<Barrier> enterView(TableName view, TableScan mention) {
-    return access.enterView(stored.get(view).table(), views.get(view), mention);
+    return relations.enterView(view, mention);
   }
 
   /** Returns false, and changes nothing, if another query of this statement has these literals. */
@@ -498,40 +368,14 @@ final class StatementBindings implements Bindings {
 
   @Override
   public Optional<Expr> call(String written, List<Expr> arguments) {
-    return sessionCall(withoutPublic(written), arguments)
+    return sessionCalls
+        .call(SessionCalls.withoutPublic(written), arguments)
         .or(() -> functions.inlineExpression(written, arguments));
-  }
-
-  /** Some of the session's functions are PostGIS's, and so may be written with its schema. */
-  static String withoutPublic(String function) {
-    String prefix = TableName.PUBLIC + ".";
-    return function.startsWith(prefix) ? function.substring(prefix.length()) : function;
-  }
-
-  private Optional<Expr> sessionCall(String function, List<Expr> arguments) {
-    if (viewDepth > 0) {
-      environment.requireNoEffect(function);
-    }
-    Optional<Expr> call =
-        clock.call(
-            environment,
-            function,
-            ignoresSearchPath
-                ? RegclassLiterals.qualified(function, arguments, names())
-                : arguments);
-    if (call.filter(value -> value.type().isNamedOid()).isEmpty()
-        || !(arguments.getFirst().type() == Type.OID || arguments.getFirst().type().isInteger())) {
-      return call;
-    }
-    hasAliasOfOid = true;
-    return aliasesAsText ? call.map(alias -> Expressions.cast(alias, Type.TEXT)) : call;
   }
 
   @Override
   public boolean takeAliasesAsText() {
-    boolean changes = hasAliasOfOid && !aliasesAsText;
-    aliasesAsText = true;
-    return changes;
+    return sessionCalls.takeAliasesAsText();
   }
 
   @Override
@@ -554,9 +398,5 @@ final class StatementBindings implements Bindings {
     }
     parameters.inferFrom(expression);
     return null;
-  }
-
-  boolean isRecursive(TableName table) {
-    return recursive.contains(table);
   }
 }

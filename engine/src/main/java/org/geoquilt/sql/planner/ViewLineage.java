@@ -17,7 +17,7 @@ final class ViewLineage {
   static boolean readsOneTableRowByRow(ViewQuery view) {
     StatementBindings bindings = (StatementBindings) view.bindings();
     return view.rowByRowSource()
-        .filter(source -> bindings.stored(source).isPresent())
+        .filter(source -> bindings.relations().stored(source).isPresent())
         .filter(
             source -> bindings.view(source).map(ViewLineage::readsOneTableRowByRow).orElse(true))
         .isPresent();
@@ -45,6 +45,7 @@ final class ViewLineage {
     return inner.isPresent()
         ? tableTiledBy(inner.get(), index)
         : bindings
+            .relations()
             .stored(name)
             .filter(
                 bound ->

@@ -100,7 +100,7 @@ public final class VolatileReads {
         .distinct()
         .anyMatch(
             name ->
-                !CallSite.isBuiltIn(StatementBindings.withoutPublic(name))
+                !CallSite.isBuiltIn(SessionCalls.withoutPublic(name))
                     && !names.functions(name).isEmpty());
   }
 
