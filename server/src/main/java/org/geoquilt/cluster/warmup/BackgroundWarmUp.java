@@ -38,6 +38,9 @@ final class BackgroundWarmUp {
 
   private final AtomicBoolean hasLoaded = new AtomicBoolean();
 
+  /** The tables that the last load's warm-up saw. Once there are others, it has been published. */
+  private volatile List<Long> loadedTables = List.of();
+
   // These belong to the thread that glances.
   private long watchesUntil = System.nanoTime();
   private List<Long> tablesOfRims = List.of();
@@ -69,7 +72,8 @@ final class BackgroundWarmUp {
     }
   }
 
-  void noteLoad() {
+  void noteLoad(Snapshot unpublished) {
+    loadedTables = LikelyJoins.storagesOf(unpublished);
     hasLoaded.set(true);
   }
 
@@ -81,12 +85,19 @@ final class BackgroundWarmUp {
    * @param checkpoint throws to stop
    */
   void glance(boolean hasIndexed, boolean guessing, Runnable checkpoint) {
+    if (awaited.get() > 0) {
+      return;
+    }
     boolean loaded = hasLoaded.getAndSet(false);
     watchesUntil = loaded ? System.nanoTime() + WATCH.toNanos() : watchesUntil;
     boolean hasNewRows = loaded || (hasIndexed && guessing);
     tablesOfRims = hasNewRows ? List.of() : tablesOfRims;
-    if (awaited.get() == 0 && (hasNewRows || System.nanoTime() - watchesUntil < 0)) {
-      copyRims(latest.get(), checkpoint);
+    if (hasNewRows || System.nanoTime() - watchesUntil < 0) {
+      Snapshot snapshot = latest.get();
+      if (!LikelyJoins.storagesOf(snapshot).equals(loadedTables)) {
+        watchesUntil = System.nanoTime();
+      }
+      copyRims(snapshot, checkpoint);
     }
     if (guessing) {
       rims.keep();

@@ -256,9 +256,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
         () -> {},
         paced -> {
           Snapshot snapshot = latest.get();
+          unawaited.noteLoad(snapshot);
           indexAndRehearse(snapshot, ownKeys(snapshot), List.of(), paced);
         });
-    unawaited.noteLoad();
   }
 
   @Override
