@@ -27,7 +27,7 @@ A move of a hundredth of the rows had 9 to 19 takers, which each warmed up for 4
 | Warm the givers, and copy to one mirror at a time | It lengthens a move, and leaves the later merges. Not built |
 | **Wait for lasting saturation, and leave out merges** | built |
 
-A set of replicas now counts its seconds only while it is at a utilisation of 0.9, or all its replicas have over four tasks waiting for each core. It needs 150 of them, and 60 more for each further move.
+A set of replicas now counts its seconds only while it is at a utilisation of 0.85, or all its replicas have over four tasks waiting for each core. It needs 150 of them, and 60 more for each further move.
 They do not count while one of its workers is in a merge of over 16 MiB, or for 30 s after. That matters because mirrors take turns: three merges in a row can keep a group saturated for minutes.
 The controller asks only the saturated workers whether they merge. A worker now logs each large merge with its duration.
 

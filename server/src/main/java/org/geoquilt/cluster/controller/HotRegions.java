@@ -43,7 +43,7 @@ final class HotRegions {
   private static final double NOTABLE_DEBT = 1;
 
   /** From this utilisation on, a set of replicas cannot catch up after a burst. */
-  private static final double SATURATED = 0.9;
+  private static final double SATURATED = 0.85;
 
   /** The heat that follows a load or a move has been seen to last for 100 s. */
   private static final Duration LEAST_HOT = Duration.ofSeconds(150);

@@ -136,7 +136,7 @@ class HotRegionsTest {
   @Test
   void testBusiestRegionStaysWhileItKeepsUp() {
     crowd = 2;
-    assertThat(run(0.85, 0.4, HOUR)).isEqualTo(HOUR);
+    assertThat(run(0.8, 0.4, HOUR)).isEqualTo(HOUR);
     assertThat(regions.wantsTraces()).isFalse();
   }
 
