@@ -7,6 +7,7 @@ In PostgreSQL the block commits, and the `UPDATE` gets 23505. Release 0.4 has it
 
 **Fix.** An `UPDATE` or `MERGE` that chooses keys now looks for duplicates before it locks. Only if there is one does it lock its rows, wait for that row, and lock its keys last. So the usual change still makes one call to the keeper.
 
-**What stays.** An upsert locks as before. By reading, the same cycle needs a `DO UPDATE` that sets a key to one which another block is replacing.
+An upsert had the same cycle if its `DO UPDATE` set a key to one that another block was replacing. It cannot lock its keys last, since those of its new rows tell it of a concurrent insert.
+So one that assigns to a key first waits for the row that has the key, and holds nothing meanwhile. Then it locks as before.
 
-**Tests.** `LockWaitsTest.testUpdateWaitsForTheRowThatHasItsNewKeyBeforeItLocksTheKey`, and `faults/cases/update-of-a-key-deadlocks-with-its-reinsertion`.
+**Tests.** `LockWaitsTest.testUpdateWaitsForTheRowThatHasItsNewKeyBeforeItLocksTheKey`, its twin for an upsert, and `faults/cases/update-of-a-key-deadlocks-with-its-reinsertion`.

@@ -739,6 +739,24 @@ class LockWaitsTest {
     assertThat(rowsOf("t")).isEqualTo(rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "INSERT INTO t VALUES (2, 7); COMMIT # 23505 # 1|1 2|7",
+        "ROLLBACK # 23505 # 1|1 2|2",
+        "COMMIT # ok # 2|1"
+      })
+  void testUpsertWaitsForTheRowThatHasItsNewKeyBeforeItLocksTheKey(
+      String ending, String state, String rows) throws Exception {
+    ann.run("BEGIN; DELETE FROM t WHERE id = 2");
+    Future<?> waiting =
+        startWaiting(bob, "INSERT INTO t VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET id = 2", 1);
+    ann.run(ending);
+    assertThat(stateOf(waiting)).isEqualTo(state);
+    assertThat(rowsOf("t")).isEqualTo(rows);
+  }
+
   @Test
   void testUpdateLocksItsNewKeyOnceTheOtherRowHasGone() throws Exception {
     ann.run("BEGIN; DELETE FROM t WHERE id = 2");

@@ -236,6 +236,9 @@ public final class ChangeExecution {
     try {
       long count = load.recording(written, execution::run);
       proposed = execution.proposedRows();
+      if (execution.assignsKeys()) {
+        locks.awaitOwnerOfDuplicate();
+      }
       isOutdated =
           locks.finishChange(written, Optional.of(execution.skipped()))
               instanceof StatementLocks.Outdated;

@@ -134,6 +134,19 @@ final class StatementLocks {
   }
 
   /**
+   * Waits for the row that has a key which an upsert's DO UPDATE has assigned. That must come before
+   * {@link #finishChange} locks the key, which the row's deleter may be about to insert again.
+   */
+  void awaitOwnerOfDuplicate() {
+    Optional<LockOutcome.Grant> _ = load.findDuplicate(transaction.loadQueries()).map(this::awaitRows);
+  }
+
+  private LockOutcome.Grant awaitRows(DuplicateKey duplicate) {
+    return waiter.acquire(
+        List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
+  }
+
+  /**
    * Ends an attempt that has failed because of what these rows hold, or of the keys that it has
    * found free. PostgreSQL would have waited for them first, and so the error stands only if they
    * are as the statement has seen them.
@@ -191,9 +204,7 @@ final class StatementLocks {
     Optional<DuplicateKey> found = load.findDuplicate(queries);
     for (int vanished = 0; found.isPresent(); vanished++) {
       DuplicateKey duplicate = found.get();
-      LockOutcome.Grant grant =
-          waiter.acquire(
-              List.of(), List.of(LockClaim.ofRows(duplicate.table(), duplicate.storedRows())));
+      LockOutcome.Grant grant = awaitRows(duplicate);
       // The keeper knows no rows of a TRUNCATE or a DROP, which an older snapshot still shows.
       if ((grant instanceof LockOutcome.Unchanged && !transaction.isRepeatable())
           || vanished == MAX_VANISHED_DUPLICATES

@@ -135,6 +135,11 @@ final class UpsertExecution {
     return new SkippedRows(table.id(), skipped.toLongArray(), arbiters.upsert().updates());
   }
 
+  /** Whether its DO UPDATE may give a row another key. */
+  boolean assignsKeys() {
+    return assignsKeys;
+  }
+
   long proposedRows() {
     return proposedRows;
   }
