@@ -145,6 +145,7 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [paused-gateway-fails-transactions](paused-gateway-fails-transactions.md)
 - [relay-search-misses-the-last-link](relay-search-misses-the-last-link.md)
 - [returning-gateway-deposes-the-committer](returning-gateway-deposes-the-committer.md)
+- [returning-gateway-waits-for-a-dead-committer](returning-gateway-waits-for-a-dead-committer.md)
 - [sandbox-after-a-crash-of-all](sandbox-after-a-crash-of-all.md)
 - [slow-commit-loses-to-a-second-committer](slow-commit-loses-to-a-second-committer.md)
 - [slow-disk-is-unbounded](slow-disk-is-unbounded.md)

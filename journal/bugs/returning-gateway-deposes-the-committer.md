@@ -16,4 +16,4 @@ If the committer does fail in those seconds, any other gateway with a load repla
 **Test.** `ReturningGatewayTest` and `IsolationDetectorTest` test the two halves. Three gateways also ran nine writers, while one that was not the committer was cut off for 3, 8, 15, 25, 5 and 12 s.
 Before the fix it took the role at four of the six returns, and after it at none. The longest write at another gateway after a return fell from 1.8 s to 0.8, on a machine with a load of over 100.
 
-**What is left.** After the cut of 8 s, that gateway heard no worker for 5 s more, and so sent its clients away. Its connections had to wait for TCP's next retransmission.
+**What it cost.** The returning gateway's own writes then [waited for a committer that really failed](returning-gateway-waits-for-a-dead-committer.md).

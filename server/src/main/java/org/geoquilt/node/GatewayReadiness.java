@@ -35,6 +35,9 @@ final class GatewayReadiness {
   private static final Duration TICK = Duration.ofMillis(250);
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
 
+  /** Beyond this, TCP would try an old connection again later than a new one. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(3);
+
   /** With a third of the workers silent, a sample of this size misses once in 6,500 times. */
   private static final int WORKERS_SAMPLED = 8;
 
@@ -96,6 +99,9 @@ final class GatewayReadiness {
     if (!trouble.equals(logged)) {
       logged = trouble;
       LOG.warn("{} is {}", node.name(), trouble.orElse("no longer cut off"));
+    }
+    if (detector.hearsNoWorker()) {
+      node.client().replaceConnectionsSilentFor(LONGEST_SILENCE);
     }
     if (detector.isInDoubt()) {
       beginRound(pingRounds, this::pingGateways);

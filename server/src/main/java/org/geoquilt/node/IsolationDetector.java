@@ -47,7 +47,7 @@ final class IsolationDetector {
 
   synchronized void tick() {
     now++;
-    lastWithoutWorkers = isRecent(workerHeard) ? lastWithoutWorkers : now;
+    lastWithoutWorkers = hearsNoWorker() ? now : lastWithoutWorkers;
     outdoneTicks =
         silentTicks() >= SILENT_TICKS && isRecent(fitGatewayHeard) ? outdoneTicks + 1 : 0;
   }
@@ -73,6 +73,10 @@ final class IsolationDetector {
   /** Whether it is time to ask the other gateways, so that a verdict can use their answers. */
   synchronized boolean isInDoubt() {
     return silentTicks() >= DOUBTFUL_TICKS;
+  }
+
+  synchronized boolean hearsNoWorker() {
+    return !isRecent(workerHeard);
   }
 
   /**

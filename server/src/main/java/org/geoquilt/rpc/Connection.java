@@ -84,6 +84,11 @@ abstract class Connection extends ByteToMessageDecoder {
     return established;
   }
 
+  /** Returns for how long the peer has sent nothing. */
+  final Duration silence() {
+    return Duration.ofNanos(System.nanoTime() - lastHeard);
+  }
+
   final int callCount() {
     return calls.size();
   }

@@ -142,6 +142,13 @@ final class OutgoingConnection extends Connection {
     return number;
   }
 
+  /** One that is not established yet is still connecting, and keeps its place. */
+  void retireIfSilentFor(Duration silence) {
+    if (isEstablished() && silence().compareTo(silence) >= 0) {
+      retire();
+    }
+  }
+
   /** Takes no more calls, and hangs up when those in progress have ended. */
   private synchronized void retire() {
     retired = true;

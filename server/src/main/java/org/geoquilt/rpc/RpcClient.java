@@ -194,6 +194,15 @@ public final class RpcClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Gives later calls a new connection to each peer that has sent nothing for so long. TCP doubles
+   * its pauses, so after a cut an old connection may stay silent for as long again. The calls in
+   * progress keep theirs.
+   */
+  public void replaceConnectionsSilentFor(Duration silence) {
+    current.values().forEach(each -> each.execute(() -> each.retireIfSilentFor(silence)));
+  }
+
   private static void hangUp(OutgoingConnection connection) {
     connection.execute(() -> connection.close("this node is stopping"));
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class TcpProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> stalled = ConcurrentHashMap.newKeySet();
   private volatile boolean cut;
 
   private interface Loop {
@@ -50,7 +51,7 @@ public final class TcpProxy implements AutoCloseable {
     from.setTcpNoDelay(true);
     byte[] buffer = new byte[1 << 16];
     for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
-      if (!cut) {
+      if (!cut && !stalled.contains(from)) {
         to.getOutputStream().write(buffer, 0, count);
       }
     }
@@ -65,6 +66,11 @@ public final class TcpProxy implements AutoCloseable {
 
   public void cut() {
     cut = true;
+  }
+
+  /** The present connections carry nothing more, as while TCP waits to try again. New ones do. */
+  public void stallConnections() {
+    stalled.addAll(sockets);
   }
 
   /** The connections that lost bytes are reset. */

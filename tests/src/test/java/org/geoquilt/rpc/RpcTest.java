@@ -27,6 +27,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import com.google.common.net.HostAndPort;
+import java.util.Map;
+import java.util.Set;
+import org.geoquilt.node.TcpProxy;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.node.FreePorts;
@@ -323,6 +327,27 @@ class RpcTest {
     assertThatThrownBy(() -> client.call("peer", NEXT, new Count(1), Duration.ofMillis(50)))
         .hasMessageContaining("no answer within 50 ms");
     never.complete(new Count(0));
+  }
+
+  @Test
+  void testSilentConnectionIsReplaced() throws IOException {
+    server.serve(NEXT, count -> new Count(count.value + 1));
+    try (TcpProxy proxy = new TcpProxy(HostAndPort.fromParts("127.0.0.1", address.getPort()));
+        RpcClient far =
+            new RpcClient(_ -> Optional.of(proxy.address().toString()), Optional.empty())) {
+      assertThat(far.call("peer", NEXT, new Count(1), LONG).value).isEqualTo(2);
+      proxy.stallConnections();
+      far.replaceConnectionsSilentFor(LONG);
+      Duration brief = Duration.ofMillis(50);
+      assertThatThrownBy(() -> far.call("peer", NEXT, new Count(1), brief))
+          .hasMessageContaining("no answer within");
+
+      far.replaceConnectionsSilentFor(brief);
+      // The event loop ends this call after it has seen to the replacement.
+      Map<String, Count> _ = far.callAll(Set.of("peer"), NEXT, new Count(1), brief);
+
+      assertThat(far.call("peer", NEXT, new Count(2), LONG).value).isEqualTo(3);
+    }
   }
 
   @Test

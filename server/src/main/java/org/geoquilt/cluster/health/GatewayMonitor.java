@@ -78,7 +78,8 @@ public final class GatewayMonitor {
   private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
   private volatile Supplier<Status> ownStatus = () -> Status.WELL;
-  private volatile BooleanSupplier cutOff = () -> false;
+  private volatile BooleanSupplier isCutOff = () -> false;
+  private volatile BooleanSupplier wasLatelyCutOff = () -> false;
 
   /** Creates one that uses no relays. */
   public GatewayMonitor(RpcClient client) {
@@ -108,15 +109,18 @@ public final class GatewayMonitor {
   }
 
   /**
-   * Sets how this gateway knows that its own links are bad, or were just now. Meanwhile it counts
-   * no silence, or it would return from a cut and depose a committer that has served all others.
+   * Sets how this gateway knows that its own links are bad, and that they are or were just now.
+   * Meanwhile it counts no silence of a gateway that has not answered since, or it would return from
+   * a cut and depose a committer that has served all others.
    */
-  public void distrustSilenceWhile(BooleanSupplier isCutOff) {
-    cutOff = isCutOff;
+  public void distrustSilenceWhile(BooleanSupplier isCutOff, BooleanSupplier wasLatelyCutOff) {
+    this.isCutOff = isCutOff;
+    this.wasLatelyCutOff = wasLatelyCutOff;
   }
 
-  public boolean distrustsSilence() {
-    return cutOff.getAsBoolean();
+  /** Whether the link to that gateway may still be down, so that no verdict on it is possible. */
+  public boolean distrustsSilenceOf(String gateway) {
+    return wasLatelyCutOff.getAsBoolean() && !stateOf(gateway).wasHeardSinceOwnCut();
   }
 
   /** Returns the verdict so far, without waiting, and watches the gateway for a while. */
@@ -208,7 +212,10 @@ public final class GatewayMonitor {
         Thread.startVirtualThread(() -> probe(gateway, state));
       }
       Uninterruptibles.sleepUninterruptibly(TICK);
-      if (distrustsSilence()) {
+      if (isCutOff.getAsBoolean()) {
+        state.noteOwnCut();
+      }
+      if (distrustsSilenceOf(gateway)) {
         state.forgetSilence();
       }
     } while (state.tick());

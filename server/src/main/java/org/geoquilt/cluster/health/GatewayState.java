@@ -39,6 +39,7 @@ final class GatewayState {
   private boolean known;
   private boolean stuck;
   private boolean cutOff;
+  private boolean heardSinceOwnCut;
 
   /** Notes that somebody wants a verdict. Returns whether the caller must start the ticks. */
   synchronized boolean beginWatch() {
@@ -51,6 +52,7 @@ final class GatewayState {
     forgive();
     stuck = false;
     cutOff = false;
+    heardSinceOwnCut = false;
     return true;
   }
 
@@ -81,6 +83,7 @@ final class GatewayState {
     // A gateway that is short of processors was slow to answer the last time too.
     patience = Math.clamp(2L * silentTicks, known ? patience : LEAST_PATIENCE, MOST_PATIENCE);
     known = true;
+    heardSinceOwnCut = true;
     probing = false;
     stuck = isStuck;
     forgive();
@@ -96,6 +99,16 @@ final class GatewayState {
   /** Notes whether it fails to reach a worker that it needs, and that the observer reaches. */
   synchronized void noteCutOff(boolean isCutOff) {
     cutOff = isCutOff;
+  }
+
+  /** Notes that the observer itself hears nobody just now. */
+  synchronized void noteOwnCut() {
+    heardSinceOwnCut = false;
+  }
+
+  /** Whether it has answered since then, so that the link to it is known to be back. */
+  synchronized boolean wasHeardSinceOwnCut() {
+    return heardSinceOwnCut;
   }
 
   /** The counts begin anew. A link that has long been dead fails its calls as a refusal would. */

@@ -173,9 +173,10 @@ public final class CommitterElection {
    * Returns whether a caller should stop waiting for the other gateway of this term. If that one is
    * failing and still has the role, this begins to take it away. It never waits.
    */
-  private boolean isWorthLeaving(LockKeeperTerm term) {
+  boolean isWorthLeaving(LockKeeperTerm term) {
     if (monitor.verdictOn(term.gateway()) == Verdict.WELL) {
-      return false;
+      // A gateway that cannot judge for itself goes by the verdict of the one that took the role.
+      return !isCurrent(term) && monitor.distrustsSilenceOf(term.gateway());
     } else if (!isCurrent(term) || (isOutOfReach() && isSilent(term))) {
       return true;
     }
@@ -313,7 +314,7 @@ public final class CommitterElection {
   private boolean stillHolds(Cause cause, LockKeeperTerm failed) {
     return switch (cause) {
       case VACANCY -> true;
-      case FAILED_CALL -> !monitor.distrustsSilence() || deservesDeposing(failed);
+      case FAILED_CALL -> !monitor.distrustsSilenceOf(failed.gateway()) || deservesDeposing(failed);
       case VERDICT -> deservesDeposing(failed);
     };
   }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.function.BooleanSupplier;
+import org.geoquilt.rpc.RpcServer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,7 +39,7 @@ class ReturningGatewayTest {
       assertThat(catalog.lockKeeper().tryReplace(LockKeeperTerm.NONE, term)).isTrue();
       AtomicBoolean wasCutOff = new AtomicBoolean(true);
       GatewayMonitor monitor = new GatewayMonitor(client);
-      monitor.distrustSilenceWhile(wasCutOff::get);
+      monitor.distrustSilenceWhile(() -> false, wasCutOff::get);
       CommitterElection second =
           new CommitterElection(
               "second", catalog, monitor, () -> new LockProtocol.Declare("second", List.of()));
@@ -52,6 +55,65 @@ class ReturningGatewayTest {
         Uninterruptibles.sleepUninterruptibly(GatewayMonitor.TICK);
       }
       assertThat(catalog.lockKeeper().read().gateway()).isEqualTo("second");
+    }
+  }
+
+  @Test
+  void testCommitterThatHasAnsweredSinceTheCutIsJudgedAtOnce() {
+    RpcServer first =
+        new RpcServer(
+            "first", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
+    String address = "localhost:" + first.port();
+    try (RpcClient client = new RpcClient(_ -> Optional.of(address), Optional.empty())) {
+      CommitterElection second = returningGateway(client);
+      LockKeeperTerm term = catalog.lockKeeper().read();
+      try (first) {
+        new GatewayMonitor(client).serveOn(first);
+        tickUntil(
+            () ->
+                second.committer().equals(Optional.of(term))
+                    && !second.monitor().distrustsSilenceOf("first"));
+      }
+
+      tickUntil(() -> !second.committer().equals(Optional.of(term)));
+      assertThat(catalog.lockKeeper().read().gateway()).isEqualTo("second");
+    }
+  }
+
+  @Test
+  void testCallLeavesACommitterThatAnotherHasDeposed() throws IOException {
+    try (ServerSocket silence = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        RpcClient client =
+            new RpcClient(
+                _ -> Optional.of("localhost:" + silence.getLocalPort()), Optional.empty())) {
+      CommitterElection second = returningGateway(client);
+      LockKeeperTerm term = second.committer().orElseThrow();
+      catalog.members().join(new Registration("third", Member.Role.GATEWAY, "", "", 1));
+      LockKeeperTerm next = new LockKeeperTerm(catalog.newId(), "third");
+      assertThat(catalog.lockKeeper().tryReplace(term, next)).isTrue();
+      assertThat(second.isWorthLeaving(term)).isFalse();
+
+      second.maintain();
+
+      assertThat(second.isWorthLeaving(term)).isTrue();
+    }
+  }
+
+  /** Makes "first" the committer, and returns the election of a gateway that was lately cut off. */
+  private CommitterElection returningGateway(RpcClient client) {
+    catalog.members().join(new Registration("first", Member.Role.GATEWAY, "", "", 1));
+    LockKeeperTerm term = new LockKeeperTerm(catalog.newId(), "first");
+    assertThat(catalog.lockKeeper().tryReplace(LockKeeperTerm.NONE, term)).isTrue();
+    GatewayMonitor monitor = new GatewayMonitor(client);
+    monitor.distrustSilenceWhile(() -> false, () -> true);
+    return new CommitterElection(
+        "second", catalog, monitor, () -> new LockProtocol.Declare("second", List.of()));
+  }
+
+  private static void tickUntil(BooleanSupplier condition) {
+    for (int tick = 0; !condition.getAsBoolean(); tick++) {
+      assertThat(tick).as("ticks in vain").isLessThan(2000);
+      Uninterruptibles.sleepUninterruptibly(GatewayMonitor.TICK);
     }
   }
 }
