@@ -38,6 +38,10 @@ On six workers the same cut would make them write everything twice.
 The commit is as it was. A transaction that reads its own rows has always sent parts early, and their receipts count only if their workers answer again.
 With the rule forced on, five real workers took such a load into a table with a key, and again while one was killed and one paused. The rows and their order were the file's, and a bad last line left nothing.
 
+The real rule then ran on 108 workers of one starved machine, beside a table of 9.6 million lines that gave the layout a weight of 326 million. Every worker had three parts of a load of four million rows before its last row.
+Three such loads equalled their file byte for byte, one of them into a table with a key while one worker was killed and one paused. A bad last line left no row. Three more ran beside a feed and a drain, and their ids were all there.
+They ended 0.2 to 0.9 s after their last rows, and 1.9 s beside the drain. The machine's load was 300 to 400, so their whole times mean nothing.
+
 ## What lost
 
 | option | why |

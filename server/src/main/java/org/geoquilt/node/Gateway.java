@@ -134,7 +134,10 @@ public final class Gateway {
     LoadFactory loads =
         new LoadFactory(catalog, node.client(), control, node.volume().resolve("scratch"));
     GatewayLocks locks = new GatewayLocks(node.name(), catalog, node.client());
-    locks.election().monitor().distrustSilenceWhile(node.isolation()::hearsNoWorker, node.isolation()::wasLatelyCutOff);
+    locks
+        .election()
+        .monitor()
+        .distrustSilenceWhile(node.isolation()::hearsNoWorker, node.isolation()::wasLatelyCutOff);
     locks.serveOn(node.server());
     loads.serveOn(node.server(), node.name(), locks.election());
     node.repeat("renew row locks", GatewayLocks.TICK, locks::renew);

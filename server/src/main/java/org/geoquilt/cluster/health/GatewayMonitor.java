@@ -110,8 +110,8 @@ public final class GatewayMonitor {
 
   /**
    * Sets how this gateway knows that its own links are bad, and that they are or were just now.
-   * Meanwhile it counts no silence of a gateway that has not answered since, or it would return from
-   * a cut and depose a committer that has served all others.
+   * Meanwhile it counts no silence of a gateway that has not answered since, or it would return
+   * from a cut and depose a committer that has served all others.
    */
   public void distrustSilenceWhile(BooleanSupplier isCutOff, BooleanSupplier wasLatelyCutOff) {
     this.isCutOff = isCutOff;

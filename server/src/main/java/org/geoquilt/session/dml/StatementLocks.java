@@ -134,11 +134,13 @@ final class StatementLocks {
   }
 
   /**
-   * Waits for the row that has a key which an upsert's DO UPDATE has assigned. That must come before
-   * {@link #finishChange} locks the key, which the row's deleter may be about to insert again.
+   * Waits for the row that has a key which an upsert's DO UPDATE has assigned. That must come
+   * before {@link #finishChange} locks the key, which the row's deleter may be about to insert
+   * again.
    */
   void awaitOwnerOfDuplicate() {
-    Optional<LockOutcome.Grant> _ = load.findDuplicate(transaction.loadQueries()).map(this::awaitRows);
+    Optional<LockOutcome.Grant> _ =
+        load.findDuplicate(transaction.loadQueries()).map(this::awaitRows);
   }
 
   private LockOutcome.Grant awaitRows(DuplicateKey duplicate) {

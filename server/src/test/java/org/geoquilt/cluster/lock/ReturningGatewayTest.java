@@ -7,11 +7,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.util.function.BooleanSupplier;
-import org.geoquilt.rpc.RpcServer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.member.LockKeeperTerm;
@@ -19,6 +18,7 @@ import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.member.Registration;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.rpc.RpcClient;
+import org.geoquilt.rpc.RpcServer;
 import org.junit.jupiter.api.Test;
 
 /** A gateway has the catalog again, but not yet its link to the committer. */

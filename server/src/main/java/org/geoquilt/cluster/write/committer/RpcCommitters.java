@@ -96,11 +96,11 @@ public final class RpcCommitters implements Committers {
   }
 
   @Override
-  public CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
+  public CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
     int bytes = Math.toIntExact(load.bytes());
     try (WriteStep.Span _ = WriteStep.COMMITTER.begin()) {
       outstanding.acquireUninterruptibly(bytes);
-      Optional<LockKeeperTerm> term = termFor(wasInDoubt);
+      Optional<LockKeeperTerm> term = termFor(shunsCommitter);
       if (term.isEmpty()) {
         return own.submit(load).join();
       }
@@ -112,7 +112,7 @@ public final class RpcCommitters implements Committers {
     }
   }
 
-  /** A broken connection deposes nobody, but the same load does not try that committer again. */
+  /** A broken connection deposes nobody, but a load that it keeps failing goes elsewhere. */
   private Optional<LockKeeperTerm> termFor(boolean hadNoAnswer) {
     return Optional.ofNullable(election)
         .flatMap(CommitterElection::committer)

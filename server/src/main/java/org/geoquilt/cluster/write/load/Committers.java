@@ -5,9 +5,9 @@ public interface Committers {
   /**
    * Waits for the verdict, for as long as the committer is well. It never fails.
    *
-   * @param wasInDoubt whether an earlier attempt of this load has got no verdict
+   * @param shunsCommitter whether to avoid a committer that has lately given no verdict
    */
-  CommitVerdict submit(SmallLoad load, boolean wasInDoubt);
+  CommitVerdict submit(SmallLoad load, boolean shunsCommitter);
 
   /** Waits until some committer has granted the turn, and returns what ends it. Neither fails. */
   Runnable awaitTurn(Turn turn);

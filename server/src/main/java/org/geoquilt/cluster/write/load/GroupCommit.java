@@ -30,6 +30,12 @@ public final class GroupCommit {
    */
   private static final int MAX_ATTEMPTS = 64;
 
+  /**
+   * After so many calls without a verdict, a load commits at its own gateway. One broken call is no
+   * reason, since that gateway's code is cold, and its epochs must race the committer's.
+   */
+  private static final int MAX_DOUBTS = 2;
+
   private final Catalog catalog;
   private final Committers committers;
   private final WriteSet writes;
@@ -99,12 +105,12 @@ public final class GroupCommit {
   Optional<LoadRecord> commit(
       LoadRequest request, List<SmallLoad.SequenceOrigin> origins, LoadQueries queries) {
     Snapshot seen = writes.base();
-    boolean wasInDoubt = false;
+    int doubts = 0;
     int outdated = 0;
     long roomDeadline = CatalogSpace.deadline();
     for (int attempt = 0; attempt < MAX_ATTEMPTS && outdated < MAX_OUTDATED; attempt++) {
       SmallLoad load = describe(request, origins, seen);
-      CommitVerdict verdict = submit(load, wasInDoubt);
+      CommitVerdict verdict = submit(load, doubts >= MAX_DOUBTS);
       if (!(verdict instanceof CommitVerdict.Committed)) {
         WriteTimeline.noteRetry(verdict.getClass().getSimpleName());
       }
@@ -115,7 +121,7 @@ public final class GroupCommit {
         }
         case CommitVerdict.Refused refused -> throw refused.toException();
         case CommitVerdict.CatalogMissed missed -> throw missed.error().toException();
-        case CommitVerdict.InDoubt _ -> wasInDoubt = true;
+        case CommitVerdict.InDoubt _ -> doubts++;
         case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
         case CommitVerdict.NoRoom _ -> catalog.space().awaitRoom(roomDeadline);
         case CommitVerdict.Outdated _ -> {
@@ -136,9 +142,9 @@ public final class GroupCommit {
   }
 
   /** A load that is still said to be in doubt when this returns has been fenced off for good. */
-  private CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
+  private CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
     mayBeVisible = true;
-    CommitVerdict verdict = committers.submit(load, wasInDoubt);
+    CommitVerdict verdict = committers.submit(load, shunsCommitter);
     if (verdict instanceof CommitVerdict.InDoubt) {
       verdict =
           catalog

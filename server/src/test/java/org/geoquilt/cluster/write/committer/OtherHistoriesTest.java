@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.controller.ControlClient;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Loads that meet commits of which their committer knows nothing, or a forced recovery. */
 class OtherHistoriesTest {
   private static final List<Column> COLUMNS = List.of(new Column("id", Type.BIGINT));
+  private static final CommitVerdict COMMITTED = new CommitVerdict.Committed(0, Map.of());
 
   private final MemoryEnsemble ensemble = new MemoryEnsemble();
   private final Catalog gateway = new Catalog(ensemble.connect());
@@ -70,12 +72,20 @@ class OtherHistoriesTest {
   /** Returns a small load as it arrives at the committer. */
   private SmallLoad send() {
     List<SmallLoad> sent = new ArrayList<>();
-    Committers keeping =
+    send(
+        (load, _) -> {
+          sent.add(load);
+          return COMMITTED;
+        });
+    return sent.getFirst();
+  }
+
+  private void send(BiFunction<SmallLoad, Boolean, CommitVerdict> verdicts) {
+    Committers scripted =
         new Committers() {
           @Override
-          public CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
-            sent.add(load);
-            return new CommitVerdict.Committed(0, Map.of());
+          public CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
+            return verdicts.apply(load, shunsCommitter);
           }
 
           @Override
@@ -83,11 +93,10 @@ class OtherHistoriesTest {
             throw new AssertionError("a small load took a turn");
           }
         };
-    try (Load load = begin(gateway.latest(), keeping)) {
+    try (Load load = begin(gateway.latest(), scripted)) {
       load.append(table, Batch.ofRows(List.of(Type.BIGINT), List.<Object[]>of(new Object[] {1L})));
       load.commit(null);
     }
-    return sent.getFirst();
   }
 
   /** Returns the committer's objection to the load, if it has one. */
@@ -168,6 +177,17 @@ class OtherHistoriesTest {
     }
     assertThat(rival.latest().table("slow")).isPresent();
     assertThat(isClaimed(rival)).isFalse();
+  }
+
+  @Test
+  void testLoadTriesTheCommitterAgainAfterOneBrokenCall() {
+    List<Boolean> shunned = new ArrayList<>();
+    send(
+        (_, shunsCommitter) -> {
+          shunned.add(shunsCommitter);
+          return shunsCommitter ? COMMITTED : new CommitVerdict.InDoubt();
+        });
+    assertThat(shunned).containsExactly(false, false, true);
   }
 
   private static boolean isClaimed(Catalog catalog) {

@@ -95,11 +95,11 @@ public final class SimulatedCommitters implements Committers {
   }
 
   @Override
-  public CommitVerdict submit(SmallLoad load, boolean wasInDoubt) {
+  public CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
     if (!sharesEpochs) {
       return new CommitVerdict.Declined();
     }
-    Gateway gateway = choose(wasInDoubt);
+    Gateway gateway = choose(shunsCommitter);
     CommitVerdict verdict =
         call(gateway, schedule -> schedule.submit(load).whenComplete((v, _) -> note(gateway, v)))
             .orElseGet(CommitVerdict.InDoubt::new);
