@@ -267,6 +267,49 @@ One chain of burns near reserves with parcels had taken 614 s of CPU, 48 of them
 2. What is the best rate, and how much of it is left with 600 queries offered?
 3. What do 40 analysts get, and how long does it take to save a join?
 
+It ran d69aadaf, whose code is nearly the last run's, with seed 73833, for 33 minutes and 79 core-hours. The hosts were busier: they took 6% of the mean worker, up to a quarter of a gateway, and up to a third of a coordinator.
+The bulk load took 320 s. Peak began 54 s later. No request failed but those refused on purpose, and none of 204,502 writes was lost, doubled, torn or unseen. SAMPLES96
+
+**No minute met every target, so the last run was a lucky one.** The first two minutes missed by far, and the tenth ended with 1,115 queries unanswered.
+
+| p99 at the client, s | target | minute 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| a move ran or had just ended | | | yes | yes | yes | yes | | | | | yes |
+| `viewport` | 0.1 | 20 | 8.8 | 2.3 | 0.93 | 2.6 | 0.37 | 0.25 | 0.16 | 0.11 | unanswered |
+| the other queries | 1 | 27 | 12 | 5.9 | 4.6 | 5.7 | 0.89 | 1.3 | 0.71 | 0.60 | unanswered |
+| the feed | 0.25 | 5.0 | 10 | 1.1 | 0.40 | 0.53 | 0.62 | 1.3 | 0.57 | 0.32 | 0.27 |
+| corrections | 1 | 1.3 | 1.2 | 0.68 | 0.50 | 0.54 | 0.76 | 0.80 | 0.55 | 0.41 | 0.58 |
+| the slowest late load | 3 | 1.6 | 2.2 | 1.5 | 2.3 | 1.8 | 1.2 | 1.0 | 1.1 | 1.0 | 1.0 |
+
+| ms, at one gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, minutes 6 to 9, typical | 10 | 2 | 10 | 11 | 11 | 4, 0, 3, 1 | |
+| the slowest 1% | 30 | 2 | 53 | 74 | 74 | | 18, 13, 9, 33 |
+| wide queries then, typical | 15 | 2 | 28 | 46 | 85 | 5, 3, 4, 3 | 12, 33, 7, 18 |
+| the slowest 1% | 60 | 3 | 38 | 100 | 1,124 | 7, 10, 7, 8 | 13, 623, 36, 350 |
+| wide queries in minutes 3 to 5, the slowest 1% | 60 | 2,299 | 2,336 | 2,434 | 5,127 | 10, 13, 6, 7 | 9, 1,714, 25, 433 |
+
+In minutes three to nine, the idlest 90% of the workers spent 42% of their core in Java and 10% in tunnels and other programs, lost 5% to the host, and were idle for 44%. The busiest was idle for 22%.
+
+**Why the last were last.** All the long waits after the first minute came with a move, although no move took over 2% of the rows. After each cutover, the givers or their neighbours were full for 15 to 50 s.
+We first blamed the copying too, since a move began within seconds of each collapse. But a profile of such a giver shows a large merge and the rebuilding of its join indexes and rollups, and that group had been a taker two minutes before.
+So it looks like a chain: a move leaves segments, their merge heats the takers, and the balancer answers that passing heat with another move. Two more runs on the aged cluster tried that, one after the other:
+
+| | answered a second | the longest wait, s | each minute's p99 of wide queries, s |
+|---|--:|--:|---|
+| two minutes with moves, of which one had just ended and one began | 174 | unanswered | 16, unanswered |
+| three minutes after `follow_work('off')` | 199 | 4.3 | 2.8, 1.2, 1.1 |
+
+No write waited for seconds at a gateway. The feed's 10 s were a queue at the client, whose 64 writers fall behind once a load takes 0.32 s. An epoch spent 28 ms on the replicas and 19 in the catalog, at the median.
+
+| afterwards, without moves | answered a second | p99, s | target |
+|---|--:|--:|---|
+| 40 analysts, without writes, for 30 s | 314 | 0.61 | 400 and 0.3; release 0.4 had 216 and 0.88 |
+| 150 analysts, for 25 s | 386 | 1.2 | |
+| 600 offered beside the feed, with a `queue_timeout` of 1 s | 304 | | 90% of the best rate, which was not measured beside the feed |
+
+`save_a_join` stored 1.01 billion rows in 129 s.
+
 ## What stands in the way
 
 | | the measurement | what to try |
