@@ -310,6 +310,13 @@ No write waited for seconds at a gateway. The feed's 10 s were a queue at the cl
 
 `save_a_join` stored 1.01 billion rows in 129 s.
 
+## The release on 400 workers
+
+**Questions.** On 96 workers a wide query has a quarter of the tasks, and a late load is not sent in parts. The last run on 400 answered 122 queries a second.
+
+1. Do the cheaper queries carry 200 a second at the full size, now that rims are copied after the load and passing heat starts no move?
+2. Are the small loads' waits of 12 to 35 s gone, and do late loads meet their 3 s?
+
 ## What stands in the way
 
 | | the measurement | what to try |
