@@ -268,7 +268,7 @@ One chain of burns near reserves with parcels had taken 614 s of CPU, 48 of them
 3. What do 40 analysts get, and how long does it take to save a join?
 
 It ran d69aadaf, whose code is nearly the last run's, with seed 73833, for 33 minutes and 79 core-hours. The hosts were busier: they took 6% of the mean worker, up to a quarter of a gateway, and up to a third of a coordinator.
-The bulk load took 320 s. Peak began 54 s later. No request failed but those refused on purpose, and none of 204,502 writes was lost, doubled, torn or unseen. SAMPLES96
+The bulk load took 320 s. Peak began 54 s later. No request failed but those refused on purpose, and none of 204,502 writes was lost, doubled, torn or unseen. One answer of each of the ten kinds equals the independent reference's.
 
 **No minute met every target, so the last run was a lucky one.** The first two minutes missed by far, and the tenth ended with 1,115 queries unanswered.
 
