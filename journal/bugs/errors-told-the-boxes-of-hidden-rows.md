@@ -18,7 +18,7 @@ So that a map's view does not read the whole table, `WindowsBeforeErrors` moves 
 | No runtime filters under a policy | Five kinds of them would each have to ask, and the pruning would remain |
 | All such terms after all joins | A selective filter would no longer spare a join of the whole map |
 
-**Test.** Seven of the nine cases of `HiddenBoxesTest` failed without the fix.
+**Test.** Seven of the nine cases of `HiddenBoxesTest` failed without the fix. Afterwards, 252 further statements on points and shapes, with failing filters, outputs, keys and operands, ended alike whether a hidden row lay in their way or not.
 
 **Cost.** It was not timed. Comparisons, `IN` and `BETWEEN` cannot fail and cost nothing. With another condition and no window, a concealed table is scanned once more, and an edge that has one or measures in metres runs twice if another follows it.
 A query can now fail on a row that its join would have dropped, which the manual allows for any term of a `WHERE`.
