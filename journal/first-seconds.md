@@ -49,3 +49,18 @@ The made-up queries then took 33 s of an idle core, and filled the 175 MiB that 
 
 The rollups of real queries cannot be guessed, and all three mirrors build each of them. That is about 0.6 s of CPU here and twice that in production, besides the scans that pay for them.
 Sending each kind of query to one mirror at first would divide it by three.
+
+## A worker that returns
+
+A returning worker now copies the likely rims before it replays its mirrors' tasks. That took 4 to 6.5 s of its cold core, nearly all for their indexes.
+
+Its replay was cut off after 20 s, which is before the point at which it pays. One worker of the same cluster was killed and started on a core of its own, under the same traffic, twice with each limit and by turns.
+
+| limit of the replay | tasks replayed | ready after, s | compilers in the next 12 s, s | its tasks 24 to 36 s after it was ready, s |
+|---|--:|--:|--:|--:|
+| 20 s | 161, 154 | 29, 30 | 1.6, 1.3 | 0.5, 0.6 |
+| 45 s | 2,028, 1,914 | 54, 53 | 0.9, 0.8 | 1.4, 1.6 |
+
+The first 20 s go into deriving and compiling, at 125 ms a task, and later tasks take 13 ms. On 96 machines those 20 s held only 12 to 70 tasks, so real queries did the rest.
+A longer limit for all would slow every rolling restart. So the first four rounds now run to their end, within the warm-up's minute, and only later rounds are cut off at 20 s. A worker that its mirrors need still stops at once.
+**Its gain for clients has not been measured,** since these mirrors had time to spare and the machine was crowded. Nothing was changed for [a restart of everything](quicker-starts.md).

@@ -246,7 +246,13 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     Runnable checkpoint = until(LIMIT, unneeded);
     prebuilder.buildAll(latest.get(), checkpoint);
     attempt("copying rims", () -> rims.run(latest.get(), checkpoint));
-    replay(plans, latest, ownKeys(latest.get()), checkpoint);
+    // Real queries would wait for what the first rounds derive, so only the later ones are cut
+    // short.
+    Runnable briefly = until(REPLAY_LIMIT, checkpoint);
+    Rehearsal replay =
+        new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, latest, ownKeys(latest.get()));
+    replay.run(() -> plans, ROUNDS_TO_DERIVE, checkpoint);
+    replay.run(() -> plans, ROUNDS_TO_COMPILE - ROUNDS_TO_DERIVE, briefly);
   }
 
   @Override
@@ -294,7 +300,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     prebuilder.buildAll(snapshot, checkpoint);
     List<Plan> plans = TaskReplay.fetch(rpc, peers, snapshot);
     if (!plans.isEmpty()) {
-      replay(plans, () -> snapshot, keys, checkpoint);
+      replay(plans, snapshot, keys, checkpoint);
     } else if (isNew()) {
       long stored = store.bytes();
       long millis = 1000 * (stored - guessedBytes.getAndSet(stored)) / BYTES_FOR_A_SECOND;
@@ -329,10 +335,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return tasks.cpu().compareTo(WARM_ENOUGH) < 0;
   }
 
-  private void replay(
-      List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
+  private void replay(List<Plan> plans, Snapshot snapshot, KeyRanges keys, Runnable checkpoint) {
     joinsTraffic = true;
-    new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, snapshot, keys)
+    new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, () -> snapshot, keys)
         .run(
             () -> plans,
             isNew() ? ROUNDS_TO_COMPILE : ROUNDS_TO_DERIVE,
