@@ -685,3 +685,8 @@ A reader who changed neither judged these two. The rejoin case is as strict: it 
 
 A reader who changed none of them judged these three. `HiddenRowsTest` is as strict, since only its proof of the scene changed. `ParallelExportTest` is rightly changed, and keeps the old query's comparison.
 The two tests of shapes are **looser on purpose**: for the same input, PostGIS's own answer is no longer demanded, but any that it gives for another start of the ring. The manual lists both differences, so they are limits and not mended bugs. `VectorTilesAgainstPostgisTest` is stricter.
+
+## A login at a gateway that is cut off
+
+`CutOffTest.testLoginAtACutOffGatewayIsRecordedThoughTheGatewayStops` raced by itself. Its login waits 8 s for the catalog, and a gateway that knows of a fit one sends its clients away after 6 s. The driver's own first `SET` then failed.
+It passed only if the cut came before the new gateway had heard of the other. With a pause of 2 s before the cut, the old test fails and the new one passes. The driver now sends no statement, and the demands on the login and its record are the same.

@@ -87,9 +87,9 @@ class CutOffTest {
         int port = FreePorts.take(1);
         Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
         proxy.cut();
-        DriverManager.getConnection(
-                "jdbc:postgresql://127.0.0.1:" + port + "/geoquilt", "visitor", "x")
-            .close();
+        // The driver must send no statement, since the gateway may by then send its clients away.
+        String url = "jdbc:postgresql://127.0.0.1:" + port + "/geoquilt?assumeMinServerVersion=12";
+        DriverManager.getConnection(url, "visitor", "x").close();
       }
       proxy.heal();
       try (Node gateway = behind(proxy, cluster, "gateway-1")) {
