@@ -111,6 +111,7 @@ Merges, moves, purges and the expiry of history each judged by a partial or outd
 - [purge-evicts-a-sound-worker](purge-evicts-a-sound-worker.md)
 - [removed-workers-take-open-transactions](removed-workers-take-open-transactions.md)
 - [reservation-keeps-the-log](reservation-keeps-the-log.md)
+- [slow-reader-loses-to-cleaning](slow-reader-loses-to-cleaning.md)
 - [stopped-node-leaves-its-rehearsal](stopped-node-leaves-its-rehearsal.md)
 - [temporary-table-ends-all-history](temporary-table-ends-all-history.md)
 - [truncate-and-reload-loses-a-table](truncate-and-reload-loses-a-table.md)

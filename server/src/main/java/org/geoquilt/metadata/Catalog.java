@@ -191,7 +191,17 @@ public final class Catalog implements AutoCloseable {
 
   /** A recent snapshot, not pinned, and no older than any that this node has pinned or written. */
   public Snapshot latest() {
-    return versions.load(versions.head().value()).snapshot();
+    try {
+      return versions.load(versions.head().value()).snapshot();
+    } catch (SqlException failure) {
+      if (!VersionReader.isForgotten(failure)) {
+        throw failure;
+      }
+    }
+    // A reader that is slower than the cleaning behind a feed would lose every unpinned attempt.
+    try (SnapshotPin pin = pin()) {
+      return pin.snapshot();
+    }
   }
 
   /** The layout as this node last read it. Only the first call asks the catalog. */

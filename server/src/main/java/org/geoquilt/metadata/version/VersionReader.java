@@ -46,6 +46,8 @@ public final class VersionReader {
   /** That is under 200 KB, so a coordinator can answer hundreds of workers at once. */
   private static final int TILE_RUNS_PER_REQUEST = 8;
 
+  private static final String FORGOTTEN = "the snapshot was cleaned up while it was read";
+
   private final CatalogEntries entries;
   private final ChunkReader reader;
   private final ForkGuard forks;
@@ -350,8 +352,11 @@ public final class VersionReader {
   }
 
   public static SqlException forgotten() {
-    return new SqlException(
-        SqlState.UNAVAILABLE, "the snapshot was cleaned up while it was read", "Try again.", null);
+    return new SqlException(SqlState.UNAVAILABLE, FORGOTTEN, "Try again.", null);
+  }
+
+  public static boolean isForgotten(SqlException failure) {
+    return FORGOTTEN.equals(failure.getMessage());
   }
 
   /** Nothing if it has been forgotten, be it while it was read. */

@@ -54,7 +54,13 @@ public final class MemoryEnsemble {
     private volatile MetadataStore session = store.connect();
     private volatile Supplier<Fault> faults = () -> Fault.NONE;
 
+    private volatile Consumer<String> beforeRead = _ -> {};
     private volatile boolean hasReadIndex;
+
+    /** It is told each path that is about to be read, and may run another node's work. */
+    public void setBeforeRead(Consumer<String> listener) {
+      beforeRead = listener;
+    }
 
     public void setHasReadIndex(boolean available) {
       hasReadIndex = available;
@@ -87,6 +93,7 @@ public final class MemoryEnsemble {
 
     @Override
     public Optional<Entry> read(String path) {
+      beforeRead.accept(path);
       return session.read(path);
     }
 
