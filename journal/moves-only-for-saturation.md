@@ -36,3 +36,15 @@ By the table, none of the four moves would have begun when it did. Whether the f
 **Cost.** A region that is really too hot waits 150 s for relief, in place of 45. One that keeps up is never relieved, so the busiest worker may stay at about 1.5 times the mean, where the target is 1.25.
 
 **Not done.** A move is as dear as before. A gateway still learns of a merge only from the worker's speed, and the logs of that run do not show whether the mirrors took turns.
+
+## A small hot group
+
+The outage `hot-group` ran with 15 workers and a scale of 0.00075 in place of 72 and 0.0036, on a machine with a load of over 200. Each row is one run. Both met its two limits, and no answer changed. **The full size was not run with this rule.**
+
+| saturated from | the first move, s after the first query | queries a second: 24 clients | 400 clients | later |
+|--:|--:|--:|--:|--:|
+| 0.9 | 202 | 11.2 | 12.0 | 40.1 |
+| 0.85 | 209 | 9.6 | 9.5 | 29.8 |
+
+The hot workers read 0.8 to 0.95 although clients always waited. **It was a wrong guess** that the lower threshold would bring the move to 150 s. In the second run they dipped to 0.6 between two phases, and each such second counts twice against them.
+0.85 stays, since such a group is clearly saturated, and neither group of the second and third move above kept it for over a minute.

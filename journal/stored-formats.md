@@ -50,3 +50,23 @@ two were refused, but one passed, and a row came twice. So the files of one part
 
 **Not covered.** Such a file is still believed if it fits the catalog and has *replaced* the worker's own, or overlaps none; if its part is unknown, it is adopted and deleted as garbage.
 Only a comparison between workers could do better. A worker that holds a reissued id while the load that takes it is still open never serves it, but counts as a replica of it until its next start.
+
+## Four releases under 0.5
+
+Directories and backups of b587c5f, cab2c210, 7e613a31 and f2506047 all gave the same rows. Nothing had to be mended.
+
+| check, for each of the four | build | |
+|---|---|---|
+| `faults/upgrade` | that of d12dde21 before the packages moved, and 2c89eaa7 | passed |
+| the same with `CRASH=1`, which kills the old cluster | the first of those | passed |
+| by hand, with Atlas | the first of those | passed |
+
+`faults/upgrade` had deletes, views, sequences and labels. For releases 0.3 and 0.4 it now also has a schema, a policy that calls a function, a blurring view, a producer, a named snapshot, an unnamed version, and a dropped and a truncated table in the history.
+Every cluster then takes a load of 50,000 rows and a restart, and one table is restored from the backup's named snapshot.
+
+By hand, the old release's `demo` loaded Atlas on four workers. After deletes and updates 872,258 rows were left, and it was killed just after 50 small loads.
+Every row of each table and a three-way join were compared after the upgrade, after a drain, after more deletes and a restart, from the old backup, and from a new one.
+
+- `backup --since` a backup of an earlier release writes every table whole, and says so.
+- `system.added` reaches back to a version of 0.3 or 0.4. One of 0.1 or 0.2 has expired, since those kept no history.
+- The script's first run failed by its own mistake. It expected a backup to list a producer's loads in `system.loads`, but only the last number is kept, which the script now tests by sending it again.
