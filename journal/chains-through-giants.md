@@ -22,7 +22,7 @@ The coast covers 6% of the map at any scale, so its parcels and its burns both g
 | by land use, with `count(DISTINCT p.id)` | 5.3 | 1.3 |
 | by category and year, with `sum(p.assessed * b.severity / 4.0)` | 35.0 | 2.0 |
 
-The gain grows with the map. It was not measured on many machines.
+The gain grows with the map. It was not measured on many machines. `StarAggregationTest` compares random chains with their pairs, and fails if a slot is chosen by only one of a row's shapes.
 
 **What is left.**
 
@@ -33,4 +33,5 @@ The gain grows with the map. It was not measured on many machines.
 ## The rest of the variety mix
 
 The dearest of 1,200 queries were whole-map totals of 3 to 10 million points, at 30 to 120 ns a row. The profile is flat. By inclusive shares of a worker that was still compiling (19%), grouping took 13%, kept functions of shapes 8%, the points' operands 7%, and selecting rows 8%.
-The largest single cause is that `count(DISTINCT)` gives up its bitmaps beyond 8 MiB, as for 40,000 groups of 2,000 species: 8% of the twenty dearest queries, and 2% of all. Nothing here was changed, and the target of five times needs [reused arrays throughout](points-to-totals.md#what-is-left).
+The largest single cause is that `count(DISTINCT)` gives up its bitmaps beyond 8 MiB, as for 40,000 groups of 2,000 species: 8% of the twenty dearest queries, and 2% of all. On three unprofiled seeds of 250 queries, 24236f1f took 5.3, 6.0 and 5.4 s of a worker's CPU, where the build before these changes took 5.7, 7.0 and 5.8. The newer worker had run for longer, so that shows no more than that nothing was lost.
+None of those causes was mended, and the target of five times needs [reused arrays throughout](points-to-totals.md#what-is-left).

@@ -1,5 +1,36 @@
 # Costs beside release 0.4, by turns
 
+## Commit 24236f1f
+
+The question was what makes `viewport`, `weekend_circle` and a nearest search dearer than in release 0.4. **The mix and the nearest search are now level. `viewport` gained 6%, and still costs 1.5 times as much.**
+
+The machine had a load of 240 to 340 on 32 cores. So both builds' workers ran at the same time on one core, and the figures are their processes' ms of CPU for one query. Only the nearest search ran by turns. The traffic's seeds were new, and all 30 answers were equal.
+
+| each run, in order | release 0.4 | 24236f1f |
+|---|--:|--:|
+| Atlas's mix, straight after the warm-up | 4.86, 3.91, 3.81 | 4.38, 4.04, 3.35 |
+| `viewport` | 3.09, 2.71, 2.75 | 4.46, 4.15, 4.11 |
+| `weekend_circle` | 10.0, 8.5, 8.6 | 12.4, 10.4, 10.3 |
+| `protected_share` | 23.4, 25.2, 24.2 | 26.2, 28.0, 27.3 |
+| the second nearest among equal keys, for 1,000 probes of 200,000 points | 140, 152, 138 | 144, 143, 145 |
+
+The mix's runs differ by more than the 7% in question, and the build before these changes was also within the noise here. A quiet machine must settle that figure.
+
+**`viewport`.** Release 0.4 worked on one block in arrays that it reused. The star path hands on batches, so each point gets new arrays for its row, slot, value and group, of about 24 bytes in all. Each such pass is 2 to 3% of the query, and none stands out.
+
+| change | what it gave |
+|---|---|
+| Tuples are put in the order of their slots, so the slots serve as a dictionary's ids, and the grouping need not look for unused entries. Further tuples are paired in layers, without a sort. Rows that span two blocks are read without a test of their order | Together 4.62, 4.30 and 4.45 ms became 4.42, 4.02 and 4.11, beside the build before. They were not timed apart |
+| A distinct count tests a bit before it sets it | **Lost**: that loop's share of the profile went from 6 to 13%, probably since the branch is hard to predict |
+
+**A wrong guess** was that those passes would save a fifth. What is left needs an aggregation that takes a block's reused arrays, which is a second path beside the star's.
+`weekend_circle` spends the same shares on selecting rows in both builds. It pays for the same arrays, and for numbering its cells anew in each batch.
+
+**The nearest search** hashed the side's 200,000 rows, which decoded every point, and then copied the points back into columns. It now hashes the probes and streams the side, and does not look points up to count their memory. Its tasks' samples fell by 30%.
+
+**The cache of derived data** is full on every one of 96 workers after nine minutes of Peak. In eight workers' profiles, building rollups and postings took 3.3% of the samples, and all lookups and misses of smaller values 2.3%.
+Values of closed segments are swept, and an outdated rollup is the first that LRU evicts. So freeing more could gain a few percent at most, and nothing was changed.
+
 ## Commit bc00377b
 
 The question was what the work since f2c7b87c gains on one worker and for exports, and whether the three slower joins are still slower.

@@ -18,5 +18,8 @@ It did not compare all pairs: the cost was that of 4,000 small queries.
 - A table with hidden rows is never kept, because the choice depends on its size.
 - The translator treats a table of one row specially, so the step is compiled for a working table of two.
 
+**Figures.** On one worker of a busy machine the walk took 0.66 s at first and then 0.33 s. The case with four workers, which allows 10 s, now equals PostGIS.
+`RecursiveWalkTest` compares ten kinds of step with their plain twins, and counts the queries that they start. All ten fail without the change.
+
 **What is left.** A walk over a larger table, or with an aggregate, a window or a volatile function in its step, still takes 5 ms a step. Keeping only the part of the table around the walk would serve the first.
 The kept rows, like the walk's own 16 MiB, count against no user's memory.

@@ -35,7 +35,7 @@ The machine's load was about 120, so trust only the ratios. Each row meets one c
 
 ## What is left
 
-- **A walk of 4,000 recursive steps** still takes over 10 s. Each step is planned and dispatched anew, and would have to take 2.5 ms, where the smallest query takes about 5.
+- **A walk of 4,000 recursive steps** still took over 10 s, and [now stays at the gateway](recursive-walks.md). Each step is planned and dispatched anew, and would have to take 2.5 ms, where the smallest query takes about 5.
   A fifth of the gateway's 3 ms a step went to analysing the recursive term again, which is now done once. Keeping the plan would not be enough. A step should stay on the worker that holds its rows until it reaches a border, or the gateway should keep a small side and its index between steps.
 - `<#>` as the order of a nearest search, a nearest search with a correlated `NOT EXISTS`, and `ST_Area(ST_Intersection(a, b)) > 0` without `ST_Intersects` still compare all pairs.
   The last implies contact only for valid polygons.

@@ -45,6 +45,6 @@ Two more causes had been [mended just before](scaling-law.md): remote probes ret
   The case of 4,000 steps needs 2.5 ms, so it needs an operator that keeps its plan and its side between steps.
   It is no regression: on one fresh worker and two cores it took 24.6 and 26.6 s, where release 0.4 took 25.6 and 36.5.
 - **`dbscan`** now clusters once, without cells, where statistics say that the points fit one node. That should save over half of its CPU by the profile, and was not timed.
-- **A nearest search with `OFFSET` beside a selective equality** is still slower than in release 0.4. For 1,000 probes and 200 of 200,000 rows for each key, the last six of twelve runs took 222 to 301 ms, against 101 to 198. That was one worker on two cores of a busy machine.
+- **A nearest search with `OFFSET` beside a selective equality** was still slower than in release 0.4, and [is now level](costs-by-turns.md). For 1,000 probes and 200 of 200,000 rows for each key, the last six of twelve runs took 222 to 301 ms, against 101 to 198. That was one worker on two cores of a busy machine.
   Its heaps box each pair's keys, which was a quarter of the worker's CPU. Filtering each batch by the heaps' worst distances gained nothing (192 to 330 ms against 244 to 316), probably because one batch has all the pairs of a probe.
   The test is now made pair by pair, and its gain is within the noise. Another sixth goes to copying points out of objects after the hash join.
