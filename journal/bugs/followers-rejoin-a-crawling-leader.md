@@ -16,3 +16,4 @@ Two other ways were dropped on paper. A plain sleep before the election would de
 
 **Left.** In one of 32 runs of `testDeposedLeaderLetsAnotherWin`, a server won an election with the vote of one that then went after the old leader. It led nobody for the 20 s that a peer has to catch up, while the other two formed a quorum.
 No follower had left by its own watch in that test, so the fix played no part. Such a server could give up as soon as it hears of another leader.
+That was left alone. The other two serve meanwhile, and a shorter wait for the first follower could make every election on starved machines fail.
