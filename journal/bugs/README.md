@@ -144,6 +144,7 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [member-stays-listed-as-down](member-stays-listed-as-down.md)
 - [no-repair-during-a-move](no-repair-during-a-move.md)
 - [paused-gateway-fails-transactions](paused-gateway-fails-transactions.md)
+- [published-unmerged](published-unmerged.md)
 - [relay-search-misses-the-last-link](relay-search-misses-the-last-link.md)
 - [returning-gateway-deposes-the-committer](returning-gateway-deposes-the-committer.md)
 - [returning-gateway-waits-for-a-dead-committer](returning-gateway-waits-for-a-dead-committer.md)

@@ -57,6 +57,9 @@ public final class ControlClient implements LoadPreparation {
 
   private static final Duration MERGE_LIMIT = Duration.ofMinutes(1);
 
+  /** A slow worker of one core takes about half of this to merge a row and index it. */
+  private static final Duration MERGE_LIMIT_PER_ROW = Duration.ofNanos(30_000);
+
   /** Queries would notice the merging of a load with this many rows on each worker. */
   private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
 
@@ -178,13 +181,24 @@ public final class ControlClient implements LoadPreparation {
   }
 
   /**
-   * Lets the workers merge the segments of large tables before readers get to see them, for a
-   * minute at most.
+   * Lets the workers merge the segments of large tables before readers get to see them, for {@link
+   * #limitOfMerging} at most.
    *
    * @param checkpoint called often; it throws to stop waiting
    */
   public void awaitMerged(List<Table> tables, Runnable checkpoint) {
-    merge(tables.stream().filter(table -> isBulky(table.rows())).toList(), MERGE_LIMIT, checkpoint);
+    List<Table> bulky = tables.stream().filter(table -> isBulky(table.rows())).toList();
+    long rows = bulky.stream().mapToLong(Table::rows).sum();
+    merge(bulky, limitOfMerging(rows, catalog.members().workers().size()), checkpoint);
+  }
+
+  /**
+   * The limit is for a worker that is stuck, so it must outlast one that is only slow. A worker
+   * that is still merging when the rows are published begins that merge again for their new table,
+   * beside queries that its unmerged segments make dear. See journal/bugs/published-unmerged.md.
+   */
+  static Duration limitOfMerging(long rows, int workers) {
+    return MERGE_LIMIT.plus(MERGE_LIMIT_PER_ROW.multipliedBy(rows / Math.max(1, workers)));
   }
 
   private boolean isBulky(long rows) {
