@@ -152,7 +152,8 @@ final class ResidentStep {
     int right = PlanBuilder.width(join.right());
     Expr condition =
         join.condition().renumber(column -> column < left ? column + right : column - left);
-    Plan swapped = new Join(JoinKind.INNER, join.right(), join.left(), condition);
+    Plan swapped =
+        new Join(JoinKind.INNER, /* left= */ join.right(), /* right= */ join.left(), condition);
     List<Expr> columns = PlanBuilder.columns(swapped);
     return new Project(
         swapped,
