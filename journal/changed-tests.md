@@ -653,6 +653,20 @@ The author of these changes wrote no product code.
 - **`try-directly`** runs in two halves, each on a cluster of its own. After the trial of P6, whose labelled load has lost its table, the restore of P61 rightly asks for `--stored` (P205).
 - **The outside judges** count every 40P01 as a violation, and demand the space of dropped tables even under a day of history. `faults/every-promise deadlocks` judges their violations again. It excuses a 40P01 only by a cycle of waits, and leaves the space to the run without history.
 
+A reader who wrote none of these judged them by their diffs, and ran only the judge of deadlocks.
+
+| change | verdict |
+|---|---|
+| `labels.py` | It is as strict. Each user has one exact code, and the rows must still be absent. |
+| The last episode | It is **less strict**. After a forced recovery it cannot see a part that is wrongly kept in doubt, since the call frees all of those. It would have passed [the first bug of that kind](bugs/forced-recovery-keeps-space.md), which now only `CopyPinsTest` guards. |
+| `forced-recovery-freezes-rows` | It has the same steps from the coordinator's death on, and the same verdict. The table is now made while three gateways live, so any of them may keep the locks at first. Nobody has shown that the new form still says `BUG` for the faulty build. |
+| `try-labels-and-queues` | It is as strict for P8, with one exact answer for each load and a check of the rows. For P221 it allows 5 s for a limit of 1 s, and does not judge "at once". |
+| The trial of P184 | It is **slightly less strict**: 1.1 million characters beyond the ration pass, where 0.5 million did. It is exact about `DefinitionQuota`. The manual exempts only changes of up to 16,384 characters, and does not say that so many of a larger one are free. |
+| The trial of P61 | Its assertions are the same. Its scene is **easier**, since the restore no longer meets the labels of the first half. |
+| `every-promise deadlocks` | It is **less strict** than a judge that allows no 40P01, and rightly so. Of five made-up records it excused the true cycle. It did not excuse a one-way wait, two victims of one cycle, waits at different times, or [the needless deadlock of a changed key](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md). For promise-check it knows only the times of whole attempts, and so excuses any cycle that could have been. One run without history still judges P55. |
+| `MadeUpQueriesTest`, at 267b5aea | It demands exactly 16 plans where it demanded 8, because each table of shapes now gets chains too. It is stricter, since every plan must still complete without a neighbour and count as no work. |
+| The run beyond memory, at 2535381c | Its demands are the same. It now keeps 20 s of history, so it no longer runs under the default. |
+
 ## The cases that were deleted
 
 A reader who deleted none of them judged baa14c1c and 184e1cbb, and their [list](cases-and-their-tests.md).
@@ -660,6 +674,12 @@ A reader who deleted none of them judged baa14c1c and 184e1cbb, and their [list]
 - The cases that stay are as strict. They share the code that mounts a small disk or starts a namespace, with the same sizes and variables, and no verdict has changed.
 - Each of the 146 deleted cases has a row, and each of the 158 tests that the rows name exists and is no expected failure. Five were read beside their cases, and have the same trigger and an exact assertion. The others were not read, and none was run without its fix.
 - Where a case had several scenes, as `key-on-an-added-column-is-not-checked` had, nobody has matched them one by one.
+
+A second reader took a sample, and found a test for each bug in it.
+
+- Five tests were run with their fixes taken out, and each failed: those of `large-upsert-updates-a-row-twice`, `merge-reads-the-clock-for-each-clause`, `temporary-grant-blocks-drop-user`, `quote-all-identifiers-is-ignored` and `key-on-an-added-column-is-not-checked`. For the last, only the guard of the shared probe was removed. Fourteen other fixes no longer revert cleanly, and were not tried.
+- Six more were read beside their tests, and have the same trigger there: `recursive-query-cannot-be-exported`, `console-map-omits-eastern-longitudes-of-a-datum`, `resumed-writers-swap-two-columns`, `revoke-with-a-drop-spares-a-cursor`, `truncated-key-is-a-duplicate` and `distinct-sorts-by-hidden-places`.
+- Two are **less strict** than their cases. The test of the added key has all three scenes, but on unmerged segments, where the bug gave an error and not the silent duplicate. The tests of `large-updates-wait-in-quadratic-time` are of the lock queues, and run no 36 real writers.
 
 ## Cases on the harness of the fault checks
 
