@@ -1,6 +1,7 @@
 # What queries wait for beside a runaway one
 
 **Problem.** On [96 machines](where-the-time-goes.md#the-same-faults-after-the-mends), one chain took 48 s of one worker, and queries that needed 2 s there waited 40 s beside it.
+A fairer rule was built in 952c90da, and [taken back](#why-the-rule-was-taken-back). The eldest query keeps its third.
 
 ## Where they wait
 
@@ -18,7 +19,7 @@ The machine's load was over 200. The cells are mean milliseconds of a task, in o
 Tasks of 2 s took up to 50 s, so this shows the same. They wait for their turn among the long queries. Little of a task's time is left for locks or other workers, and 40 analysts cannot fill a gateway's 64 places.
 **Most of that wait is fair sharing.** Each class took 9 to 21 times its time on the core, and a busy worker had about 20 tasks ready. With 40 analysts who never pause, what one query is spared another must wait.
 
-One part was not fair. A third of a user's long time was [reserved for the eldest query](bugs/large-query-starves-under-load.md), which a runaway one keeps for minutes. The rest goes mostly to newcomers, so those in between starved.
+One part is not fair. A third of a user's long time is [reserved for the eldest query](bugs/large-query-starves-under-load.md), which a runaway one keeps for minutes. The rest goes mostly to newcomers, so those in between starve.
 
 ## Options
 
@@ -26,8 +27,8 @@ One simulated core ran `FairQueue` for 3,000 s with the 6,152 costs of that run.
 
 | | without a runaway query | beside one |
 |---|---|---|
-| the eldest gets the reserved third, as before | 10.4; 15.6; 3.7 | 33.9; 164; 1.9 |
-| **the third evens out the rates of long queries, with less weight for those under 1 s** | 10.3; 15.9; 3.7 | 17.8; 40; 3.5 |
+| **the eldest gets the reserved third** | 10.4; 15.6; 3.7 | 33.9; 164; 1.9 |
+| the third evens out the rates of long queries, with less weight for those under 1 s (952c90da) | 10.3; 15.9; 3.7 | 17.8; 40; 3.5 |
 | the same, with equal weights | 10.1; 17.0; 3.7 | 13.8; 33; 3.7 |
 | it goes to the query with the least CPU for its age | 9.9; 18.5; 3.7 | 11.2; 27; 3.9 |
 | the other two thirds go in equal parts | 10.7; 15.3; 3.6 | 50.9; 140; 1.1 |
@@ -43,7 +44,7 @@ So **a cheap wide query still waits for the older short ones** when a worker is 
 
 ## Measured
 
-Two clusters of one worker held scale 0.0025, and ran the old and the new rule side by side for 100 s, with 40 analysts and a runaway chain. Each pair is old and new on one seed. Answers were not checked.
+Two clusters of one worker held scale 0.0025, and ran the old rule and that of 952c90da side by side for 100 s, with 40 analysts and a runaway chain. Each pair is old and new on one seed. Answers were not checked.
 
 | | first seed | second | third |
 |---|---|---|---|
@@ -52,6 +53,23 @@ Two clusters of one worker held scale 0.0025, and ran the old and the new rule s
 | p99 of all, s | 13.4; 12.9 | 16.3; 17.7 | 21.3; 20.1 |
 
 **The gain here is a tenth or a fifth for dear queries, and none for the p99.** So small a map has almost no query over 1 s, and the simulation's larger gain for those is not confirmed. The rule changes nothing while a user has at most one long query.
+
+## Why the rule was taken back
+
+With that rule, the second pass of `faults/short` twice gave up on `spilled_places` after 180 s, before any fault. The machine's load was 170 to 350.
+The one record that was kept shows no refusal and no failed task before that. Everything was slow: in each half minute, the median query took 3 to 24 s.
+The grouping was among the first queries of the load, and dozens of later ones ran for over 10 s beside it. That is the case for which the third was reserved.
+
+The simulations above had not asked what the eldest loses. Here one simulated core of `FairQueueTest` runs a query of 4 s, beside a loop of light queries and some loops of dearer ones. The cells are its seconds with the eldest's third, and with the shared third.
+
+| loops beside it | of 0.2 s | of 0.5 s | of 1.5 s | of 4 s |
+|--:|---|---|---|---|
+| 2 | 43; 43 | 40; 42 | 36; 42 | 33; 46 |
+| 6 | 40; 46 | 44; 54 | 43; 71 | 43; 103 |
+| 12 | 24; 55 | 42; 70 | 46; 112 | 46; 185 |
+
+**The eldest's third bounds its time whatever comes later, and a shared third does not.** That bound is worth more than a gain of a tenth or a fifth, so `FairQueue` is as before.
+`FairQueueTest.testLaterLargeQueriesLeaveTheEldestItsThird` holds the bound, and failed with the shared third.
 
 ## Wrong guesses, and what remains
 

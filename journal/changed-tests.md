@@ -712,3 +712,8 @@ The two tests of shapes are **looser on purpose**: for the same input, PostGIS's
 It passed only if the cut came before the new gateway had heard of the other. With a pause of 2 s before the cut, the old test fails and the new one passes. The driver now sends no statement, and the demands on the login and its record are the same.
 
 A reader who did not change it found it as strict. It never meant to judge the driver's statement, and the login and its one record are demanded as before.
+
+## The reserved third
+
+`FairQueueTest.testRunawayQueryGetsNoMoreThanLaterLargeOnes` came with the shared third, and went when [that rule was taken back](beside-a-runaway.md#why-the-rule-was-taken-back). No release had either.
+`testLaterLargeQueriesLeaveTheEldestItsThird` stands in its place, and demands the opposite on purpose. `faults/short` is unchanged.

@@ -36,6 +36,6 @@ Waiting longer before hedging a long task was not built, since it would add to t
 **It failed again.** In the next run, one `spilled_places` gave no answer in 180 s while three later ones began and ended. The eldest was the query that had had most,
 and with tight memory only the largest ran. So a newcomer that once got ahead could stay ahead. Now the eldest is the one that began first, and a query that is ten seconds younger cannot shut it out.
 That cause was found by reading. `FairQueueTest.testLargerNewcomersDoNotShutOutTheEldest` covers it.
-The third is now [shared among large queries](../beside-a-runaway.md), since a runaway one kept it.
+Sharing the third among large queries was [tried and taken back](../beside-a-runaway.md#why-the-rule-was-taken-back).
 
 **Open.** In that run a third of one worker's time went to merging and copying layers, and an eighth to matching tombstones. Under contention a first stage still goes whole to one mirror, since its size is not known beforehand, and so do a window function's later stages.

@@ -30,9 +30,8 @@ import org.geoquilt.runtime.AllocationMeter;
  *       The first milliseconds of a narrow query, such as a map's window, pass all others at once,
  *       in an express lane that gets at most half the time.
  *   <li>Among long queries, users get equal time, by start-time fair queueing. A user's time goes
- *       to each query in inverse proportion to what it has had. But a third is reserved for the
- *       large ones, or a stream of newcomers would starve them. It evens out their rates, so a
- *       runaway query gets no more than any other. See journal/beside-a-runaway.md.
+ *       to each query in inverse proportion to what it has had. But the eldest query gets at least
+ *       a third, or a stream of newcomers would starve it.
  * </ul>
  *
  * <p>Admission is only a preference for work that is ready, never a wait for work that is not. So
@@ -75,8 +74,8 @@ final class FairQueue<T> {
   /** The time that short queries get for each unit that long ones get. */
   private static final int SHORT_PER_LONG = 3;
 
-  /** The time that goes to a user's long queries by their size, for each unit that is reserved. */
-  private static final int OTHERS_PER_RESERVED = 2;
+  /** The time that a user's other long queries get for each unit reserved for the eldest. */
+  private static final int OTHERS_PER_ELDEST = 2;
 
   /** A query that began this much later than another cannot shut it out by being larger. */
   private static final long SENIORITY = Duration.ofSeconds(10).toNanos();
@@ -123,11 +122,8 @@ final class FairQueue<T> {
 
     double queryClock;
 
-    /** The reserved time that is owed to the user's large queries. */
-    long reservedCredit;
-
-    /** The virtual time of the last query that ran on reserved time. */
-    double reservedClock;
+    /** The time that is owed to the user's eldest long query. */
+    long eldestCredit;
   }
 
   private static final class Query {
@@ -136,9 +132,6 @@ final class FairQueue<T> {
     long began = Long.MAX_VALUE;
     boolean isLong;
     double pass;
-
-    /** Its virtual time in the order for reserved time. All of its turns count towards it. */
-    double reservedPass;
 
     /** A query that only asks this worker a question says little of what is usual. */
     boolean sentByGateway;
@@ -164,7 +157,7 @@ final class FairQueue<T> {
     private boolean cancelled;
     private boolean isPaced;
     private boolean isExpress;
-    private boolean runsOnReserve;
+    private boolean runsAsEldest;
 
     private Entry(T task, TaskClaim claim, User user, Query query, long now) {
       this.task = task;
@@ -289,12 +282,9 @@ final class FairQueue<T> {
       threads.forget(entry);
       longCredit = Math.max(-MOST_DEBT, longCredit - wallNanos);
       user.pass = Math.max(user.pass, userClock) + wallNanos;
-      long earned = entry.runsOnReserve ? -wallNanos : wallNanos / OTHERS_PER_RESERVED;
-      user.reservedCredit = Math.clamp(user.reservedCredit + earned, -MOST_LONG, MOST_DEBT);
-      // A query has the full weight once it would be long on any worker.
-      double weight = Math.min(1, (double) query.cpuNanos / MOST_LONG);
-      query.reservedPass = Math.max(query.reservedPass, user.reservedClock) + wallNanos / weight;
-      if (!entry.runsOnReserve) {
+      long earned = entry.runsAsEldest ? -wallNanos : wallNanos / OTHERS_PER_ELDEST;
+      user.eldestCredit = Math.clamp(user.eldestCredit + earned, -MOST_LONG, MOST_DEBT);
+      if (!entry.runsAsEldest) {
         query.pass = Math.max(query.pass, user.queryClock) + (double) wallNanos * query.cpuNanos;
       }
       return;
@@ -336,9 +326,7 @@ final class FairQueue<T> {
       next.sliceNanos = 0;
       if (next.query.isLong) {
         userClock = Math.max(userClock, next.user.pass);
-        if (next.runsOnReserve) {
-          next.user.reservedClock = Math.max(next.user.reservedClock, next.query.reservedPass);
-        } else {
+        if (!next.runsAsEldest) {
           next.user.queryClock = Math.max(next.user.queryClock, next.query.pass);
         }
       }
@@ -457,15 +445,15 @@ final class FairQueue<T> {
                 .filter(each -> each.user.equals(user) && each.query.isLong && !isHeldBack(each))
                 .toList());
     Entry<T> largest = memory.isTight() ? largestSenior(own) : null;
-    boolean reserveIsDue = user.reservedCredit > 0;
+    boolean eldestIsDue = user.eldestCredit > 0;
     Entry<T> next =
         own.stream()
             .filter(each -> largest == null || each.query.equals(largest.query) || !isLarge(each))
             .min(
                 Comparator.comparingDouble(
-                    each -> reserveIsDue ? each.query.reservedPass : each.query.pass))
+                    each -> eldestIsDue ? (double) each.query.began : each.query.pass))
             .orElseThrow();
-    next.runsOnReserve = reserveIsDue;
+    next.runsAsEldest = eldestIsDue;
     return next;
   }
 

@@ -228,15 +228,13 @@ class FairQueueTest {
   }
 
   @Test
-  void testRunawayQueryGetsNoMoreThanLaterLargeOnes() {
-    Job runaway = submit("a", ENDLESS);
-    run(20_000);
-    int before = runaway.had;
-    IntStream.range(0, 2).forEach(_ -> loop("a", _ -> 400, false, new ArrayList<>()));
-    List<Job> large = IntStream.range(0, 8).mapToObj(_ -> submit("a", 2000)).toList();
-    large.forEach(this::millisUntilDone);
+  void testLaterLargeQueriesLeaveTheEldestItsThird() {
+    loop("a", _ -> 3, false, new ArrayList<>());
+    run(1000);
+    Job eldest = submit("a", 4000);
+    IntStream.range(0, 12).forEach(_ -> loop("a", _ -> 1500, false, new ArrayList<>()));
 
-    assertThat(runaway.had - before).isBetween(1000, 4000);
+    assertThat(millisUntilDone(eldest)).isLessThan(13 * 4000);
   }
 
   @Test
