@@ -21,7 +21,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
   [a worker's roofline](worker-roofline.md), [packed filters](packed-filters.md), [sides and late loads](sides-and-late-loads.md), [rollups](rollups.md), [the group join](group-join.md), [the Vector API](vector-api.md), [shards and feeds](shards-and-feeds.md), [Peak](peak.md), [a worker under it](worker-under-peak.md), [invalid polygons](invalid-polygons.md), [an attack on the fast paths](attack-on-fast-paths.md), [comparisons of earlier builds](earlier-comparisons.md),
-  [from points to totals](points-to-totals.md), [chains through giants](chains-through-giants.md), [crossings](crossings.md), [kept functions](kept-functions.md).
+  [from points to totals](points-to-totals.md), [chains through giants](chains-through-giants.md), [their trial from outside](trials-of-chains-walks-and-sorts.md), [crossings](crossings.md), [kept functions](kept-functions.md).
 - **Running a query:** [a query's cost at its gateway](gateway-cost.md), [scheduling](scheduling.md), [fairness](fairness.md), [checkpoints](checkpoints.md), [a gateway under attack](gateway-under-attack.md), [a second attack](second-attack.md), [streaming](streaming.md), [stragglers](stragglers.md), [sick workers](sick-workers.md), [warm-up](warm-up.md), [grouping](grouping.md), [exchanges](exchanges.md),
   [flat values](flat-values.md), [large results](large-results.md), [windows under overload](windows-under-overload.md), [large groups](large-groups.md), [memory](memory.md), [larger than memory](larger-than-memory.md), [the cache of derived data](derived-data-cache.md),
   [overload](overload.md), [beside a runaway query](beside-a-runaway.md), [the dress rehearsal](dress-rehearsal.md), [the ahead-of-time cache](ahead-of-time-cache.md), [staggered merges](staggered-merges.md).
