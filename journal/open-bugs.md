@@ -15,7 +15,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
-| `small-shape-differences`, `mvt-geometry-differs` | The Z that an overlay guesses, a vertex of a subdivided polygon with holes, and a tile's rings that cross after rounding differ from PostGIS. | [Most](bugs/small-shape-differences.md) of [both](bugs/mvt-geometry-differs.md) is mended. |
 | `long-geography-edges-are-inexact` | A distance to a long edge is off by metres, as in PostGIS. | True geodesics [differ from PostGIS in nine tests](bugs/long-geography-edges-are-inexact.md), so it stays. |
 | **Failures** | | |
 | `nested-subquery-fails-after-a-wait` | After a lock wait, an `EXISTS` with a further subquery, or a `MERGE` with a subquery in `ON`, gets 40001 if its row may have lost its partner. PostgreSQL answers. | [It took other rows before](bugs/nested-exists-differs-after-a-wait.md). |
@@ -27,7 +26,6 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `rollback-to-ends-the-connection` | It does so among over 1,500 savepoints of different names. | [Savepoints of one name are mended](bugs/rollback-to-ends-the-connection.md). |
 | `serial-of-0.2-leaves-an-unowned-sequence` | A serial column of 0.2 whose default was dropped leaves a sequence that nobody owns. | [The stored data cannot tell its owner](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
 | `two-coordinators-after-power-loss` | Nothing is served until all three run. | [No safe fix is known](bugs/two-coordinators-after-power-loss.md). |
-| `forced-recovery-keeps-space` | Loads that were aborted around a forced recovery keep their space. | [Committed rows are freed](bugs/forced-recovery-keeps-space.md). |
 | `some-questions-do-not-scale`, `work-is-not-equal`, `placement-cuts-too-many-shapes`, `growth-copies-too-much`, `repair-copies-too-much` | They miss limits of memory, balance and copied bytes. | They need work on speed. |
 
 ## With a case that CI does not run
@@ -45,21 +43,25 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 **Wrong answers**
 
 - The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
+- The Z that an overlay guesses, some subdivisions, the ties of a concave hull, and 2 of 52,000 polygons of vector tiles [differ from PostGIS](bugs/small-shape-differences.md), whose own answer there changes with the order of the vertices.
 - PostgreSQL rejects [194 statements of its suite](regress-before-release-0.4.md) that are answered here.
 - A `regclass` name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one mention of it is read as two types.
-- `ST_ConcaveHull` can [break ties otherwise than PostGIS](bugs/small-shape-differences.md), as on a lattice.
 
 **Security**
 
-- A plain `SELECT` [gives rows by place](bugs/shards-follow-hidden-places.md), so a table that a client loads from them keeps that order. Files, `COPY TO` and saved results do not.
+- Without `geoquilt.keep_row_order`, rows with exact places, a spatial join's unblurred pairs and a recursion's steps [come by place](bugs/shards-follow-hidden-places.md), and a `LIMIT` takes neighbours. A table that a client loads from such rows, and blurs later, shows that order. The manual states it.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
 
 - On one starved core [a feed still collapses](bugs/starved-committer-is-deposed.md), and its slowest write took 126 s.
-- An upsert can still [deadlock with a key's reinsertion](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md). A commit can end in 53000 beside [a second committer](bugs/slow-commit-loses-to-a-second-committer.md) if one attempt takes over 2 s.
-- After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first. After a cut of 8 s, [one gateway heard no worker](stalls-with-cores-of-their-own.md) for 5 s more.
-- CSV and GeoJSON with a line of one point do not load again. `AddRasterConstraints` adds nothing, with a warning.
+- A commit can end in 53000 beside [a second committer](bugs/slow-commit-loses-to-a-second-committer.md) if one attempt takes over 2 s.
+- After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first.
+- After a cut of 9 to 10 s, a gateway's first write takes 4 to 7 s, apparently for the catalog. It waits 5 s if the committer failed during the cut and no other gateway had a load. A coordinator can lead nobody for 20 s.
+- After a forced recovery, the rows of lost commits keep their space until an administrator calls `system.forget_lost_commits()`.
+- On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
+- A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step. The rows that a smaller one keeps at the gateway count against no user's memory.
+- `AddRasterConstraints` adds nothing, with a warning.
 - In the first 35 s after a bulk load, [queries wait up to 15 s](where-the-time-goes.md#the-same-faults-after-the-mends) (`slow-cold-start`).
 - On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
@@ -73,15 +75,16 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## Slower than release 0.4
 
-- `viewport` [costs a worker a third to 60% more](rollups.md).
+- `viewport` [costs a worker half as much again](rollups.md).
+- A `SELECT` that omits or blurs a geometry is sorted, which [hides its places](bugs/shards-follow-hidden-places.md). A million rows take 1.1 s of CPU in place of 0.4, and the first comes after 0.23 s in place of 0.02.
 - One fresh worker answers [7% fewer queries of Atlas's plain mix](costs-by-turns.md). `protected_share` costs 1.1 times as much, and `weekend_circle` 1.4 times.
-- A nearest search with `OFFSET` beside a selective equality takes [0.22 to 0.30 s in place of 0.10 to 0.20](windows-on-any-table.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 
 ## Debts
 
+- The cases and the fault checks share how they harm nodes, but start them in two ways. Trials that lack a Python module or a checkout say BROKEN where they should be skipped.
+- About 320 comments still begin without a subject.
 - Backups, which hold SQL text, and `system.restore_table`, which uses stored objects, are still two ways back. Grants still store names; see [references to roles](references-to-roles.md).
-- The independent check of the promises counts a true deadlock of two table locks as a violation, and four of its direct trials expect earlier releases.
 - The planted patch `relay-reads-all-rows` makes its test run out of memory, which `faults/planted/tests.sh` does not count as a verdict.
 
 ## Leads
