@@ -717,3 +717,7 @@ A reader who did not change it found it as strict. It never meant to judge the d
 
 `FairQueueTest.testRunawayQueryGetsNoMoreThanLaterLargeOnes` came with the shared third, and went when [that rule was taken back](beside-a-runaway.md#why-the-rule-was-taken-back). No release had either.
 `testLaterLargeQueriesLeaveTheEldestItsThird` stands in its place, and demands the opposite on purpose. `faults/short` is unchanged.
+
+## The first vertex of a tile's ring
+
+`VectorTileTest` expects three polygons to begin at another vertex, since the console shares the code that now gives PostGIS's rings. Decoded, they are the same rings in the same direction, and the test still compares every number.

@@ -55,6 +55,8 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 **Failures and broken promises**
 
 - On one starved core [a feed still collapses](bugs/starved-committer-is-deposed.md), and its slowest write took 126 s.
+- An upsert that changes a key can still [deadlock with that key's reinsertion](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md), as in 7 of 2,298 random transactions.
+- Each user keeps eight of a gateway's 64 places. So when eight or more overload it, [fewer queries meet a `statement_timeout`](attack-on-retries-and-prefetch.md) than with shared places, which one user's timeouts could close.
 - A commit can end in 53000 beside [a second committer](bugs/slow-commit-loses-to-a-second-committer.md) if one attempt takes over 2 s.
 - After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first.
 - After a cut of 9 to 10 s, a gateway's first write takes 4 to 7 s, apparently for the catalog. It waits 5 s if the committer failed during the cut and no other gateway had a load. A coordinator can lead nobody for 20 s.
