@@ -71,6 +71,17 @@ The simulations above had not asked what the eldest loses. Here one simulated co
 **The eldest's third bounds its time whatever comes later, and a shared third does not.** That bound is worth more than a gain of a tenth or a fifth, so `FairQueue` is as before.
 `FairQueueTest.testLaterLargeQueriesLeaveTheEldestItsThird` holds the bound, and failed with the shared third.
 
+The second pass then ran once on each of three builds, unchanged, on 16 shared cores with a raised priority. The cells are the seconds of `spilled_places`, which may take 180.
+
+| build | the machine's load | before the fault | two at once, with a hung disk | verdict |
+|---|---|---|---|---|
+| 42ea01fd, with the eldest's third | 290 to 490 | 109 | neither ended | failed |
+| 5351464a, with the shared third | 300 to 490 | it did not end | not reached | failed |
+| 02cb28c6, with the eldest's third | 180 to 440, and falling | 73 | 47 and 57 | passed, with 2,279 answers checked |
+
+The loads differ, so these runs do not measure the rule's part. A run of CI with the shared third took 88 s before the fault. With the hung disk, its elder grouping did not end, while one that began 13 s later did.
+**The machine's load alone can fail the check**, as the first row shows. Its logs name no lack of scratch space. One grouping took 90 to 109 s there, so two may simply have needed over 180, but no CPU times were recorded.
+
 ## Wrong guesses, and what remains
 
 The rules for memory were the first suspects, and explain little of the mean. But only one of a user's long tasks goes on inside a call that allocates much, and the chain's calls allocated up to 4 GB. One task of 125 ms waited 11.9 s for that rule, and no other over 4 s.
