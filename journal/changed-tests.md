@@ -659,7 +659,7 @@ A reader who wrote none of these judged them by their diffs, and ran only the ju
 |---|---|
 | `labels.py` | It is as strict. Each user has one exact code, and the rows must still be absent. |
 | The last episode | It is **less strict**. After a forced recovery it cannot see a part that is wrongly kept in doubt, since the call frees all of those. It would have passed [the first bug of that kind](bugs/forced-recovery-keeps-space.md), which now only `CopyPinsTest` guards. |
-| `forced-recovery-freezes-rows` | It has the same steps from the coordinator's death on, and the same verdict. The table is now made while three gateways live, so any of them may keep the locks at first. Nobody has shown that the new form still says `BUG` for the faulty build. |
+| `forced-recovery-freezes-rows` | It has the same steps from the coordinator's death on, and the same verdict. The table is now made while three gateways live, so any of them may keep the locks at first. Its author has since shown that the new form still says `BUG` for 7e613a31. |
 | `try-labels-and-queues` | It is as strict for P8, with one exact answer for each load and a check of the rows. For P221 it allows 5 s for a limit of 1 s, and does not judge "at once". |
 | The trial of P184 | It is **slightly less strict**: 1.1 million characters beyond the ration pass, where 0.5 million did. It is exact about `DefinitionQuota`. The manual exempts only changes of up to 16,384 characters, and does not say that so many of a larger one are free. |
 | The trial of P61 | Its assertions are the same. Its scene is **easier**, since the restore no longer meets the labels of the first half. |
@@ -721,3 +721,5 @@ A reader who did not change it found it as strict. It never meant to judge the d
 ## The first vertex of a tile's ring
 
 `VectorTileTest` expects three polygons to begin at another vertex, since the console shares the code that now gives PostGIS's rings. Decoded, they are the same rings in the same direction, and the test still compares every number.
+
+A reader who changed neither judged these two. `VectorTileTest` is as strict: decoded by hand, all four rings have the same vertices in the same direction. `FairQueueTest` is rightly changed, since the deleted test demanded a rule that is gone, and the new one bounds the eldest query's time.
