@@ -14,7 +14,7 @@ Three changes to the product came later: 5351464a waits longer for a bulk load's
 ## What was found
 
 - **Large groupings went silent beside a hung disk** (A1). Two that spilled got no answer in 180 s, while 354 small queries did. Alone, such a grouping took 94 and 138 s on those crowded cores.
-  The suspect is the shared third of 952c90da, which [02cb28c6 took back](beside-a-runaway.md#why-the-rule-was-taken-back). With that change, the same seed's first episode gave no silence, and four groupings took 30 to 92 s. That run had not ended when this was written.
+  The suspect is the shared third of 952c90da, which [02cb28c6 took back](beside-a-runaway.md#why-the-rule-was-taken-back). With that change, the same seed's first episode gave no silence, and four groupings took 30 to 92 s. That run passed.
   The machine was then far less crowded, since one grouping alone took 32 s. So that proves neither the cause nor the mend, and the verdicts stay.
 - **`up` failed beside a feed** with "the snapshot was cleaned up while it was read" (B26). The new case `up-loses-a-race-with-cleaning` showed it in three commands of three at 7017c622, and its control held. a2b3fdc7 mends it, and the case holds (A30).
 - **The manual lacks two limits.** `repeat` and `lpad` refuse results of over 16 million characters. The ration of definitions does not count the first 16,384 characters of any change.
