@@ -45,10 +45,13 @@ record WindowedLimit(Limit first, Plan plan) {
       Expr value = above.columns.get(key.column());
       if (Correlation.indexes(value).anyMatch(index -> index >= width)) {
         // A rank as a sort key says that the rows are wanted in the window's own order.
-        if (!(value instanceof Expr.Input) || key.descending() || sort.keys().size() > 1) {
+        if (!(value instanceof Expr.Input) || key.descending() || !wanted.isEmpty()) {
           return Optional.empty();
         }
         wanted.addAll(window.order());
+        if (Correlation.indexes(value).allMatch(index -> isRowNumber(window, index - width))) {
+          break; // It leaves no tie for later keys to break.
+        }
       } else {
         keyed.add(FlattenedSubquery.inline(value, below.columns));
         wanted.add(key.on(keyed.size() - 1));
@@ -65,6 +68,10 @@ record WindowedLimit(Limit first, Plan plan) {
         new WindowedLimit(
             first,
             limit.offset() == 0 ? ranked : limit.mapInputs(_ -> sort.mapInputs(_ -> ranked))));
+  }
+
+  private static boolean isRowNumber(Window window, int call) {
+    return window.calls().get(call).function().function().equals("row_number");
   }
 
   private static boolean beginsWith(List<SortKey> keys, List<SortKey> start, List<Expr> values) {
