@@ -61,6 +61,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - After a restart of everything, the first answer takes 9.3 to 11.1 s, and [the rate is low](quicker-starts.md) at first.
 - After a cut of 9 to 10 s, a gateway's first write takes 4 to 7 s, apparently for the catalog. It waits 5 s if the committer failed during the cut and no other gateway had a load. A coordinator can lead nobody for 20 s.
 - After a forced recovery, the rows of lost commits keep their space until an administrator calls `system.forget_lost_commits()`.
+- A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step. The rows that a smaller one keeps at the gateway count against no user's memory.
 - `AddRasterConstraints` adds nothing, with a warning.
@@ -79,6 +80,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 - `viewport` [costs a worker half as much again](rollups.md).
 - A `SELECT` that omits or blurs a geometry is sorted, which [hides its places](bugs/shards-follow-hidden-places.md). A million rows take 1.1 s of CPU in place of 0.4, and the first comes after 0.23 s in place of 0.02.
+  A cursor over a very wide or multiplying result [may get no row for over 15 s](trials-of-chains-walks-and-sorts.md), and one beyond the scratch space fails after 151 s in place of 10. Such unions and right or full joins go wholly into the first shard.
 - One fresh worker answers [7% fewer queries of Atlas's plain mix](costs-by-turns.md). `protected_share` costs 1.1 times as much, and `weekend_circle` 1.4 times.
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 
