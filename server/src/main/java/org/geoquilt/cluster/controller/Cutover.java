@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.layer.ChangeLog;
@@ -78,15 +79,35 @@ final class Cutover {
    * that is about to be split is split first.
    */
   static Layout shared(Layout current, Layout next) {
+    return overlaid(
+        current,
+        next,
+        (old, fresh) ->
+            (fresh.cell().level() > old.cell().level() ? fresh : old)
+                .withReplicas(
+                    Stream.concat(old.replicas().stream(), fresh.replicas().stream())
+                        .distinct()
+                        .toList()));
+  }
+
+  /**
+   * The next layout, but with the current tiles where it joins some. Each shared tile has a quorum
+   * of its own, so a tile that joined two at once could have only one replica with all their rows.
+   */
+  static Layout unjoined(Layout current, Layout next) {
+    return overlaid(
+        current,
+        next,
+        (old, fresh) ->
+            fresh.cell().level() < old.cell().level() ? old.withReplicas(fresh.replicas()) : fresh);
+  }
+
+  /** Makes one tile of each current and next tile that overlap, in the cell of the smaller. */
+  private static Layout overlaid(Layout current, Layout next, BinaryOperator<Tile> combine) {
     List<Tile> tiles = new ArrayList<>();
     for (Tile old : current.tiles()) {
       for (Tile fresh : next.touching(KeyRanges.of(old.cell()))) {
-        Tile smaller = fresh.cell().level() > old.cell().level() ? fresh : old;
-        tiles.add(
-            smaller.withReplicas(
-                Stream.concat(old.replicas().stream(), fresh.replicas().stream())
-                    .distinct()
-                    .toList()));
+        tiles.add(combine.apply(old, fresh));
       }
     }
     return new Layout(tiles);

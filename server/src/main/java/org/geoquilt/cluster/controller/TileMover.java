@@ -146,8 +146,10 @@ final class TileMover {
     }
   }
 
-  private Layout cutOverJointly(Layout next) {
+  /** Tiles that are to be joined only move here. The next round fills them, and then joins them. */
+  private Layout cutOverJointly(Layout ready) {
     Layout before = catalog.latest().layout();
+    Layout next = Cutover.unjoined(before, ready);
     Layout shared = Cutover.shared(before, next);
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined = catalog.update(term, base -> new CatalogChange(base.withLayout(shared)));
