@@ -65,8 +65,9 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step. The rows that a smaller one keeps at the gateway count against no user's memory.
 - `AddRasterConstraints` adds nothing, with a warning.
-- In the first 35 s after a bulk load, [queries wait up to 15 s](where-the-time-goes.md#the-same-faults-after-the-mends) (`slow-cold-start`).
-- On 400 workers under Peak, single small loads [waited up to 35 s](where-the-time-goes.md), for an unknown reason.
+- Just after a bulk load, [queries wait for tens of seconds](where-the-time-goes.md#the-release-on-400-workers) on many machines (`slow-cold-start`). A merge that outlasts the load's wait [is made twice, and starves beside queries](bugs/published-unmerged.md).
+- A move under Peak [makes queries wait for 6 s and more](where-the-time-goes.md#ten-minutes-on-96-workers). Peak's own client stalls at scale 1, and the feed then collapses.
+- A join of tiles that races a load [could leave one whole replica](bugs/joined-tile-has-one-whole-replica.md) until the next repair. Each row still has two copies.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. An export with `ORDER BY`, a grouping, or a right or full join [sends nothing until all its rows are computed](exports-in-runs.md).
@@ -81,7 +82,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - `viewport` [costs a worker half as much again](rollups.md).
 - A `SELECT` that omits or blurs a geometry is sorted, which [hides its places](bugs/shards-follow-hidden-places.md). A million rows take 1.1 s of CPU in place of 0.4, and the first comes after 0.23 s in place of 0.02.
   A cursor over a very wide or multiplying result [may get no row for over 15 s](trials-of-chains-walks-and-sorts.md), and one beyond the scratch space fails after 151 s in place of 10. Such unions and right or full joins go wholly into the first shard.
-- One fresh worker answers [7% fewer queries of Atlas's plain mix](costs-by-turns.md). `protected_share` costs 1.1 times as much, and `weekend_circle` 1.4 times.
+- `protected_share` costs 1.1 times as much, and `weekend_circle` 1.2 times. In the 30 s after a bulk load, six workers [take a tenth fewer loads of the feed](release-0.5-by-turns.md).
 - Points near points in place and time are [a tenth slower](inside-outside-or-in-doubt.md).
 
 ## Debts

@@ -9,7 +9,7 @@ The author of this check wrote no product code. A promise counts as broken if a 
     faults/every-promise verdicts DIR
 
 All runs shared their cores with other work, at a load of 100 to 500, so they say nothing of speed. **The time did not suffice to repeat all of them at 2535381c.** A verdict that rests on an earlier commit names it.
-Three changes to the product came later: 5351464a waits longer for a bulk load's merges, 77940181 names the sides of a join, and 02cb28c6 takes back the shared third.
+Five changes to the product came later: 5351464a waits longer for a bulk load's merges, 77940181 names the sides of a join, and 02cb28c6 takes back the shared third. The other two mend a nearest search's plan and [the cutover of joined tiles](bugs/joined-tile-has-one-whole-replica.md).
 
 ## What was found
 
@@ -103,7 +103,7 @@ Of 785 successful transactions in four records that were relabelled as victims, 
 | A41 | `try-turns` | 2535381c | 905925 | 174 | Passed. |
 | A42 | `try-watchers-and-chains` | 2535381c | 905924 | 235 | Passed. |
 
-These were not repeated at this commit: `beyond-memory`, `stalls`, `peak`, a whole `feed-check-with-short-history`, and six of the seven episodes of `check-large`. `check-backups` had reached its last episode, and had no verdict yet. A few trials ran twice, because two queues held them.
+These were not repeated at this commit: `beyond-memory`, `stalls`, `peak`, a whole `feed-check-with-short-history`, and six of the seven episodes of `check-large`. `check-backups` had reached its last episode, and ended without a verdict. A few trials ran twice, because two queues held them.
 
 ## Earlier runs
 

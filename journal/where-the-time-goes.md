@@ -308,6 +308,7 @@ No write waited for seconds at a gateway. The feed's 10 s were a queue at the cl
 | 150 analysts, for 25 s | 386 | 1.2 | |
 | 600 offered beside the feed, with a `queue_timeout` of 1 s | 304 | | 90% of the best rate, which was not measured beside the feed |
 
+The bulk load had probably been [published unmerged](bugs/published-unmerged.md), which would explain the first two minutes.
 `save_a_join` stored 1.01 billion rows in 129 s.
 
 ## The release on 400 workers
@@ -317,12 +318,46 @@ No write waited for seconds at a gateway. The feed's 10 s were a queue at the cl
 1. Do the cheaper queries carry 200 a second at the full size, now that rims are copied after the load and passing heat starts no move?
 2. Are the small loads' waits of 12 to 35 s gone, and do late loads meet their 3 s?
 
+The machines were held for about 46 minutes and 420 core-hours, for two attempts. Some lacked AVX-512, so they were older than in other runs.
+
+**The first attempt collapsed, and was stopped after 442 s.** It ran bcdae11f with seed 34173, and Peak began 79 s after a bulk load of 359 s. Under 1,000 of about 88,000 queries were answered, some after 390 s. Neither writes nor answers were checked.
+The load had been [published while workers still merged it](bugs/published-unmerged.md), and 160 of them were then full for minutes. The feed kept its 200 loads a second, at 0.19 s for a typical one and 0.8 s for the slowest 1%, at the gateways.
+
+**The second attempt** ran 5351464a, which waits for those merges, on emptied machines with seed 70155. Peak began 65 s after the bulk load, and ran for ten minutes.
+
+| the bulk load, s | tiles placed | all machines had written | half of the workers had merged | 90% | the last | published |
+|---|--:|--:|--:|--:|--:|--:|
+| | 91 | 321 | about 435 | 483 | 553 | 580 |
+
+**It answered 150 of 200 queries a second and 47 of 200 loads, and missed every target.** No request failed, 127,406 stayed unanswered, and none of 33,658 writes was lost, doubled, torn or unseen. Ten answers were saved, and their check had not ended when this was written.
+In the first minute, the p99 was 27 s for `viewport`, 31 s for the other queries, 4.4 s for the feed and 7.5 s for late loads. Afterwards the queues at the client grew without bound.
+
+| ms, at one gateway | limit | first task sent | half answered | 90% | last | a task up to the 90%: transit, queued, CPU, stalled | the last task: the same |
+|---|--:|--:|--:|--:|--:|---|---|
+| `viewport`, typical | 10 | 2 | 33 | 34 | 34 | 24, 1, 4, 3 | |
+| the slowest 1% | 30 | 21 | 229 | 256 | 256 | | 160, 20, 9, 46 |
+| wide queries, typical | 15 | 7 | 95 | 138 | 435 | 40, 11, 4, 3 | 46, 260, 7, 77 |
+| the slowest 1% | 60 | 2,135 | 3,298 | 4,065 | 7,797 | 38, 319, 10, 142 | 32, 1,654, 22, 1,184 |
+
+From the second minute on, the idlest 90% of the workers spent 24% of their core in Java and 7% in tunnels and other programs, lost 2% to the host, and were idle for 69%. The busiest was idle for 51%, and each gateway for over 70%. No move began.
+
+**Why the last were last.**
+
+1. The first 25 s or so were cold, and left a backlog. At 55 to 85 s one gateway answered 68 queries a second, which would be 270 for all four, and one group of mirrors was last in two thirds of them.
+2. Then **the client stalled, so the later minutes measure it more than the cluster.** Its process used 3 cores from the second minute on, against 0.4 on 96 workers. The slowest loads spent 19 to 35 s at their gateways waiting for the client's next message, and under 0.7 s at the committer.
+   We guess that its heap of 14 GiB is too small at this scale, but it was not profiled. The last run's unexplained waits of 12 to 35 s may have had this cause too.
+3. The cluster would still have missed. A task's transit took 24 to 40 ms, though gateways now have more event loops. An epoch spent 61 ms on its 400 calls and 32 in the catalog, so a typical load took 0.25 s, which is the target for the slowest 1%.
+
+Afterwards, 40 analysts without writes got 253 queries a second with a p99 of 0.96 s, in 30 s during which their client's collector paused for 3.7 s. The last run had 159 and 1.7 s. A query cost the workers 347 ms, against 697 then and a budget of 500.
+
 ## What stands in the way
 
 | | the measurement | what to try |
 |---|---|---|
-| The first 35 s after a bulk load | waits of up to 15 s, with six remote probes for a task | Copy rims and build rollups' dictionaries before the load is published |
+| Peak's client at scale 1 | loads that wait 35 s for it, beside idle workers | Profile it, give it more heap, and split it over machines, before anything else is measured there |
+| The first 25 s after a bulk load | a p99 of 31 s on 400 workers | Build rollups once for three mirrors, and count a load as done only when they are warm |
+| Fan-out on 400 workers | 40 ms of transit, and 93 ms for an epoch | Send an epoch only to the workers whose rows it has, and find where the transit goes |
+| Moves | waits of 6 to over 10 s around each, on 96 workers | They are now rare, but as dear as before. Read-only copies were not built |
+| An unmerged table under queries | a collapse of over seven minutes | Give a large merge the core before the queries that it would make cheap |
 | A zone's return | a p99 of 2.5 s for over a minute | Compiling takes a third of a returning worker's core; give it real tasks sooner |
-| A lost gateway | 1.5 s of the 1.8 to 2.3 s are the client's patience | A quicker health check; the server's part is under a second |
-| Other joins | 614 s of CPU for one chain, and 40 s for others beside it | Total each side of a chain before they are multiplied, and give joins by distance an index |
-| 400 workers | 122 queries a second, and loads that waited 35 s, before these changes | Run it again, with the steps of writes recorded around a move |
+| Other joins | 15.8 queries a second on 96 workers, against 40 | Run it again, now that chains are totalled first, and give joins by distance an index |

@@ -44,6 +44,7 @@ A position in a log, a receipt or a remembered version means something only with
 - [forced-recovery-passes-over-a-newer-copy](forced-recovery-passes-over-a-newer-copy.md)
 - [foreign-coordinator-replaces-the-catalog](foreign-coordinator-replaces-the-catalog.md)
 - [gateway-remembers-a-refused-history](gateway-remembers-a-refused-history.md)
+- [joined-tile-has-one-whole-replica](joined-tile-has-one-whole-replica.md)
 - [joint-cutover-trusted-a-restarted-worker](joint-cutover-trusted-a-restarted-worker.md)
 - [load-outlives-a-forced-recovery](load-outlives-a-forced-recovery.md)
 - [lost-column-comes-back-in-a-new-one](lost-column-comes-back-in-a-new-one.md)
