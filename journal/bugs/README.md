@@ -111,6 +111,7 @@ Merges, moves, purges and the expiry of history each judged by a partial or outd
 - [purge-evicts-a-sound-worker](purge-evicts-a-sound-worker.md)
 - [removed-workers-take-open-transactions](removed-workers-take-open-transactions.md)
 - [reservation-keeps-the-log](reservation-keeps-the-log.md)
+- [slow-reader-loses-to-cleaning](slow-reader-loses-to-cleaning.md)
 - [stopped-node-leaves-its-rehearsal](stopped-node-leaves-its-rehearsal.md)
 - [temporary-table-ends-all-history](temporary-table-ends-all-history.md)
 - [truncate-and-reload-loses-a-table](truncate-and-reload-loses-a-table.md)
@@ -143,6 +144,7 @@ A timeout cannot tell a dead peer from a full one, or from a pause of the node t
 - [member-stays-listed-as-down](member-stays-listed-as-down.md)
 - [no-repair-during-a-move](no-repair-during-a-move.md)
 - [paused-gateway-fails-transactions](paused-gateway-fails-transactions.md)
+- [published-unmerged](published-unmerged.md)
 - [relay-search-misses-the-last-link](relay-search-misses-the-last-link.md)
 - [returning-gateway-deposes-the-committer](returning-gateway-deposes-the-committer.md)
 - [returning-gateway-waits-for-a-dead-committer](returning-gateway-waits-for-a-dead-committer.md)
