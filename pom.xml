@@ -403,6 +403,13 @@
           <forkCount>${test.forks}</forkCount>
           <!-- The same on every machine, and it starts the longest tests (peers, node) early. -->
           <runOrder>reversealphabetical</runOrder>
+          <!-- This is no limit on speed. It only makes a test that hangs fail, with its stack, so that the others still run. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 20m
+              junit.jupiter.execution.timeout.thread.mode.default = SEPARATE_THREAD
+            </configurationParameters>
+          </properties>
           <argLine>${test.options} -Xmx4g -Dorg.slf4j.simpleLogger.defaultLogLevel=warn --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
         </configuration>
       </plugin>

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +99,35 @@ class LayeringTest {
           .as("not used by " + half)
           .isEmpty();
     }
+  }
+
+  /**
+   * On two cores the common pool has one thread, which a test shares with the nodes in its JVM. So
+   * only computations may use it: parallel streams, and the two classes that make a client's rows.
+   */
+  @Test
+  void nothingThatMayWaitRunsInTheCommonPool() {
+    List<Path> tests =
+        Stream.concat(MODULES.stream(), Stream.of("tests"))
+            .map(module -> Path.of(module, "target/test-classes"))
+            .filter(Files::exists)
+            .toList();
+    assertThat(
+            Stream.concat(CODE.stream(), new ClassFileImporter().importPaths(tests).stream())
+                .flatMap(type -> type.getMethodCallsFromSelf().stream())
+                .filter(LayeringTest::startsWorkInTheCommonPool)
+                .map(call -> call.getOriginOwner().getSimpleName()))
+        .containsOnly("ParallelRowReader", "LateLoads");
+  }
+
+  private static boolean startsWorkInTheCommonPool(JavaMethodCall call) {
+    JavaClass owner = call.getTargetOwner();
+    if (owner.isEquivalentTo(ForkJoinPool.class)) {
+      return call.getName().equals("commonPool");
+    }
+    return owner.isEquivalentTo(CompletableFuture.class)
+        && (call.getName().endsWith("Async") || call.getName().equals("delayedExecutor"))
+        && !call.getTarget().getRawParameterTypes().getLast().isEquivalentTo(Executor.class);
   }
 
   @Test

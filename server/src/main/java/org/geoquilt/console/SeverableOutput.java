@@ -6,8 +6,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.TimeUnit;
+import org.geoquilt.runtime.Timers;
 
 /**
  * An answer that another thread can cut off, though its client does not read. The JDK's server
@@ -30,9 +29,7 @@ final class SeverableOutput extends FilterOutputStream {
   }
 
   void severSoon() {
-    var _ =
-        ForkJoinPool.commonPool()
-            .schedule(this::sever, LAST_WORDS_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    var _ = Timers.after(LAST_WORDS_LIMIT, this::sever);
   }
 
   private synchronized void sever() {

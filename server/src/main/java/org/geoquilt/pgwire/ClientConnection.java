@@ -9,13 +9,12 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.runtime.Timers;
 import org.geoquilt.security.Certificates;
 import org.geoquilt.security.PreAuthConnections;
 import org.geoquilt.session.PlatformThread;
@@ -204,9 +203,7 @@ final class ClientConnection implements AutoCloseable {
   }
 
   private void closeSoon() {
-    var _ =
-        ForkJoinPool.commonPool()
-            .schedule(this::close, LAST_WORDS_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    var _ = Timers.after(LAST_WORDS_LIMIT, this::close);
   }
 
   /** Beneath TLS, whose goodbye would wait for a client that does not read. */

@@ -8,9 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.geoquilt.data.format.copy.ColumnPrinter;
 import org.geoquilt.data.format.copy.CopyData;
@@ -21,6 +19,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.version.Oids;
+import org.geoquilt.runtime.Timers;
 import org.geoquilt.session.TransactionStatus;
 import org.geoquilt.session.statement.Notice;
 import org.geoquilt.session.system.CatalogType;
@@ -269,8 +268,7 @@ final class MessageWriter {
       drain(messages, from, to);
       return;
     }
-    Future<?> timeout =
-        ForkJoinPool.commonPool().schedule(hangUp, patience.toMillis(), TimeUnit.MILLISECONDS);
+    Future<?> timeout = Timers.after(patience, hangUp);
     try {
       drain(messages, from, to);
     } finally {

@@ -12,12 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.geoquilt.runtime.Timers;
 
 /**
  * Admission control with fair eviction: the connections that have not yet logged in. None stays for
@@ -63,9 +62,7 @@ public final class PreAuthConnections {
     }
 
     private void scheduleTick() {
-      nextTick =
-          ForkJoinPool.commonPool()
-              .schedule(this::tick, timeout.toMillis() / TICKS, TimeUnit.MILLISECONDS);
+      nextTick = Timers.after(timeout.dividedBy(TICKS), this::tick);
     }
 
     private void tick() {

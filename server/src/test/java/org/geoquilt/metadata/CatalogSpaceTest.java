@@ -230,7 +230,8 @@ class CatalogSpaceTest {
                     table -> {
                       decided.countDown();
                       return table;
-                    }));
+                    }),
+            Thread::startVirtualThread);
     decided.await();
     assertThat(coordinator.latest().tables()).isEmpty();
 

@@ -171,7 +171,8 @@ class ConsoleTest {
         SqlClient waiter = new SqlClient(cluster.connect())) {
       holder.run("CREATE TABLE contested AS SELECT 1 AS n");
       holder.run("BEGIN; DROP TABLE contested");
-      CompletableFuture<String> state = CompletableFuture.supplyAsync(() -> waiter.failure(write));
+      CompletableFuture<String> state =
+          CompletableFuture.supplyAsync(() -> waiter.failure(write), Thread::startVirtualThread);
       TestCluster.await(() -> holder.sees("SELECT state" + listed, "waiting"));
       assertThat(text("stop?query=" + holder.run("SELECT id" + listed).getFirst(), ""))
           .isEqualTo("true");
@@ -716,7 +717,8 @@ class ConsoleTest {
               () -> {
                 own.gateway(1).finishWork(Duration.ofDays(1));
                 own.gateway(1).close();
-              });
+              },
+              Thread::startVirtualThread);
       TestCluster.await(() -> run.apply("SELECT 1").join().body().contains("is stopping"));
       holder.run("COMMIT");
       assertThat(script.join().body()).contains("gate 3", "Done");

@@ -160,7 +160,8 @@ class PageTest extends PageFixture {
     String url = "jdbc:postgresql://127.0.0.1:" + cluster.port(1) + "/geoquilt";
     try (SqlClient greedy = new SqlClient(DriverManager.getConnection(url, "greedy", "x"))) {
       CompletableFuture<String> end =
-          CompletableFuture.supplyAsync(() -> greedy.failure(SampleTables.ENDLESS));
+          CompletableFuture.supplyAsync(
+              () -> greedy.failure(SampleTables.ENDLESS), Thread::startVirtualThread);
       browser.click("[value=cluster]");
       browser.awaitText("#queries", "geoquilt");
       browser.type("#query-filter", "Greedy running");

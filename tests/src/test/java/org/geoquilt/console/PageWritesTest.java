@@ -162,7 +162,8 @@ class PageWritesTest extends PageFixture {
       String pid = holder.run("SELECT pg_backend_pid()").getFirst();
       holder.run("BEGIN; UPDATE gates SET id = 2");
       CompletableFuture<String> end =
-          CompletableFuture.supplyAsync(() -> waiter.failure("DELETE FROM gates"));
+          CompletableFuture.supplyAsync(
+              () -> waiter.failure("DELETE FROM gates"), Thread::startVirtualThread);
       browser.click("[value=cluster]");
       browser.awaitText("#queries", "Waits for pid " + pid);
       String right = "document.querySelector('#queries button.stop').getBoundingClientRect().right";

@@ -20,7 +20,8 @@ class GracefulStopTest {
         SqlClient busy = new SqlClient(cluster.connect())) {
       busy.run("BEGIN; CREATE TABLE kept AS SELECT 1 AS n");
       CompletableFuture<Void> finished =
-          CompletableFuture.runAsync(() -> cluster.gateway(1).finishWork(UNLIMITED));
+          CompletableFuture.runAsync(
+              () -> cluster.gateway(1).finishWork(UNLIMITED), Thread::startVirtualThread);
       await(() -> isGone(idle));
 
       assertThatThrownBy(cluster::connect).isInstanceOf(SQLException.class);

@@ -34,7 +34,8 @@ class ShuffleOnClusterTest {
                         + " AND sql NOT LIKE '%system%' AND workers > 0";
                 TestCluster.await(() -> watcher.sees(underWay, "t"));
                 cluster.kill("worker-2");
-              });
+              },
+              Thread::startVirtualThread);
       assertThat(analyst.run(JOIN)).containsExactly("399999|80000199999");
       killed.join();
       assertThat(analyst.run(GROUPS)).containsExactly("1|200000", "2|100000");

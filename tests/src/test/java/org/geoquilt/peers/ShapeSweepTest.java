@@ -124,7 +124,8 @@ class ShapeSweepTest {
     List<SweepCall> calls =
         all.stream().filter(call -> !KnownDifferences.crashesPostgis(call)).toList();
     CompletableFuture<List<Answer>> actual =
-        CompletableFuture.supplyAsync(() -> calls.stream().map(geoquilt).toList());
+        CompletableFuture.supplyAsync(
+            () -> calls.stream().map(geoquilt).toList(), Thread::startVirtualThread);
     List<Answer> expected =
         PostgisOracle.answers(theirs, calls.stream().map(SweepCall::sql).toList());
     List<SweepResult> unexplained = new ArrayList<>();

@@ -60,7 +60,8 @@ class SharedNamesTest {
       holder.run("CREATE TABLE held (n int)");
       holder.run("BEGIN; DROP TABLE held");
       CompletableFuture<String> state =
-          CompletableFuture.supplyAsync(() -> waiter.failure("TRUNCATE held"));
+          CompletableFuture.supplyAsync(
+              () -> waiter.failure("TRUNCATE held"), Thread::startVirtualThread);
       String waits = "SELECT count(*) FROM system.queries WHERE state = 'waiting'";
       TestCluster.await(() -> holder.sees(waits, "1"));
       BaseConnection driver = waiter.connection().unwrap(BaseConnection.class);

@@ -291,7 +291,8 @@ class ParallelWritesTest {
   @Tag("slow")
   void noStatementFailsWhileOneWorkerAtATimeDiesAndTilesMove() throws Exception {
     client.run("CREATE TABLE t AS TABLE track");
-    CompletableFuture<Void> faults = CompletableFuture.runAsync(ParallelWritesTest::harmEachWorker);
+    CompletableFuture<Void> faults =
+        CompletableFuture.runAsync(ParallelWritesTest::harmEachWorker, Thread::startVirtualThread);
     int rounds = 0;
     for (; !faults.isDone(); rounds++) {
       client.run(

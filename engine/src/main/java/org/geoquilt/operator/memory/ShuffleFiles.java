@@ -7,8 +7,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,6 +14,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.ConcatenatedSource;
 import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.runtime.Timers;
 
 /**
  * A materialised shuffle's files on one node: for an exchange and some ranges, the source's rows by
@@ -169,8 +168,9 @@ public final class ShuffleFiles implements AutoCloseable {
   private synchronized void sweepLater() {
     sweeping = !outputs.isEmpty();
     if (sweeping) {
-      CompletableFuture.delayedExecutor(SWEEP_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(
+      var _ =
+          Timers.after(
+              SWEEP_INTERVAL,
               () -> {
                 drop(output -> output.hasExpired(System.nanoTime()));
                 sweepLater();

@@ -43,7 +43,8 @@ class QuestionsOnClusterTest {
                   () -> {
                     TestCluster.await(() -> answered.get() || cluster.isRunningAQuery());
                     cluster.nodes().kill(victim);
-                  });
+                  },
+                  Thread::startVirtualThread);
           try {
             check(set, question, client);
           } finally {

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
@@ -18,6 +18,7 @@ import org.geoquilt.node.TestCluster;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.SpillFile;
 import org.geoquilt.runtime.Checkpoint;
+import org.geoquilt.runtime.Timers;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,8 @@ class StalledSpillTest {
     Batch rows = new Batch(1, List.of(new LongVector(new long[] {7})));
     try (SpillFile spill = new SpillFile(MemoryBudget.ofNode(volume))) {
       files.hangWrites();
-      CompletableFuture<Void> first = CompletableFuture.runAsync(() -> spill.append(0, rows));
+      CompletableFuture<Void> first =
+          CompletableFuture.runAsync(() -> spill.append(0, rows), Thread::startVirtualThread);
       TestCluster.await(() -> files.faults() > 0);
       IntStream.range(0, WatchedDisk.STALLED_TICKS).forEach(_ -> volume.disk().tick());
 
@@ -63,7 +65,7 @@ class StalledSpillTest {
       FaultyDisk disk = cluster.disk("coordinator-1");
       disk.hangWrites();
       // Without this, a load that waits for the disk would hang the test.
-      CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(disk::heal);
+      var _ = Timers.after(Duration.ofMinutes(2), disk::heal);
 
       assertThatThrownBy(() -> sql.run(load)).hasFieldOrPropertyWithValue("SQLState", "58000");
       disk.heal();

@@ -84,7 +84,8 @@ class CopyPipelineTest {
   void testReadsNothingAheadWithoutRoom() {
     byte[] text = ("a".repeat(99) + "\n").repeat(10 * Batch.TARGET_ROWS).getBytes(UTF_8);
     ByteArrayInputStream input = new ByteArrayInputStream(text);
-    Executor slowParsers = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+    Executor slowParsers =
+        CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
     CopyReader reader = new CopyReader("t", List.of(new Column("a", Type.TEXT)), List.of(), TEXT);
 
     Batch first = ((CopyPipeline) reader.read(input, slowParsers)).next(() -> false);
