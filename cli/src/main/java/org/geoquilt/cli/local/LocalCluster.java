@@ -31,6 +31,7 @@ import org.geoquilt.node.NodeStatus;
 import org.geoquilt.node.Relocation;
 import org.geoquilt.node.command.ClientPorts;
 import org.geoquilt.node.command.JvmSize;
+import org.geoquilt.node.command.JvmTrial;
 import org.geoquilt.node.command.Machine;
 import org.geoquilt.node.command.MemorySize;
 import org.geoquilt.node.command.NodeCommand;
@@ -226,7 +227,8 @@ public final class LocalCluster {
       throws IOException, InterruptedException {
     Machine machine = Machine.current();
     JvmSize gateway = machine.coordinator(shape.ensemble().size(), shape.workerPorts().size());
-    List<String> gatewayOptions = new ArrayList<>(gateway.gatewayOptions());
+    List<String> gatewayOptions = new ArrayList<>(JvmTrial.fitted(gateway.gatewayOptions()));
+    List<String> coordinatorOptions = JvmTrial.fitted(gateway.coordinatorOptions());
     List<String> worker = workerOptions(machine, shape.workerPorts().size(), request);
     String rehearsal = rehearsalOption(machine, shape);
     gatewayOptions.add(rehearsal);
@@ -246,7 +248,7 @@ public final class LocalCluster {
         startup.awaitAllBut(2 * (shape.ensemble().size() + machine.processors()));
         List<String> arguments = arguments(shape, node, request, relocation);
         if (shape.coordinators().contains(node)) {
-          startup.add(node, processes.start(node, gateway.coordinatorOptions(), arguments));
+          startup.add(node, processes.start(node, coordinatorOptions, arguments));
         } else if (shape.gateways().contains(node)) {
           startup.add(node, processes.start(node, gatewayOptions, arguments));
         } else if (shape.workerPorts().size() < DenseWorkers.LEAST_WORKERS) {
@@ -274,7 +276,7 @@ public final class LocalCluster {
 
   private static List<String> workerOptions(Machine machine, int workers, Request request) {
     JvmSize size = machine.worker(workers).overridden(request.memory, request.threads);
-    List<String> options = new ArrayList<>(size.workerOptions());
+    List<String> options = new ArrayList<>(JvmTrial.fitted(size.workerOptions()));
     if (!machine.canWarmUp(workers)) {
       options.add("-D" + WorkerWarmUp.SKIP_PROPERTY + "=true");
     }

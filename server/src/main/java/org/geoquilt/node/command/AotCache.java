@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * The JDK's ahead-of-time cache for nodes: their classes, loaded and linked, and the profiles of
  * their methods. One file serves every node of one build on one JDK, and the launcher names it.
  *
- * <p>It only saves time. A JVM that finds it missing, stale or damaged starts without it. See
+ * <p>It only saves time. A JVM that finds it missing or stale starts without it. Some damage would
+ * stop a JVM, so the launcher names the file only if it has the checksum that lies beside it. See
  * journal/ahead-of-time-cache.md.
  */
 public record AotCache(Path file) {
@@ -157,9 +158,16 @@ public record AotCache(Path file) {
       try (DirectoryStream<Path> others =
           Files.newDirectoryStream(file.getParent(), "nodes-*.aot*")) {
         for (Path other : others) {
-          Files.delete(other);
+          Files.deleteIfExists(other);
         }
       }
+      made =
+          new ProcessBuilder("cksum")
+                  .redirectInput(draft.toFile())
+                  .redirectOutput(file.resolveSibling(file.getFileName() + ".sum").toFile())
+                  .start()
+                  .waitFor()
+              == 0;
     }
     Files.move(made ? draft : log, made ? file : failureLog(), StandardCopyOption.ATOMIC_MOVE);
     delete(scratch);

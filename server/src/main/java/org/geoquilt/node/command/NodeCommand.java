@@ -135,7 +135,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws UnknownHostException {
     if (printJvmOptions) {
-      jvmOptions(size()).forEach(System.out::println);
+      JvmTrial.fitted(jvmOptions(size())).forEach(System.out::println);
       return 0;
     }
     tls.defaultTo(directory);

@@ -12,7 +12,7 @@ public final class NodeMain {
   public static void main(String[] arguments) {
     JvmOptionsQuery.answer(List.of(arguments))
         .ifPresentOrElse(
-            options -> options.forEach(System.out::println),
+            options -> JvmTrial.fitted(options).forEach(System.out::println),
             () -> CommandRunner.run(COMMANDS, arguments));
   }
 }
