@@ -1,13 +1,12 @@
 package org.geoquilt.storage.buffer;
 
-import static java.nio.file.StandardOpenOption.READ;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.geoquilt.storage.disk.DescriptorCache;
 import org.geoquilt.storage.disk.DiskFile;
 import org.geoquilt.storage.disk.WatchedDisk;
 
@@ -25,7 +24,7 @@ public final class PooledFile implements BlockSource {
   public PooledFile(WatchedDisk disk, Path path, long size, BufferPool pool) throws IOException {
     this.pool = pool;
     this.size = size;
-    file = disk.open(path, READ);
+    file = DescriptorCache.OF_PROCESS.openForReading(disk, path);
   }
 
   @Override
