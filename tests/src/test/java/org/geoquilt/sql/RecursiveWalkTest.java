@@ -3,8 +3,10 @@ package org.geoquilt.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -49,6 +51,33 @@ class RecursiveWalkTest {
   static void stop() throws SQLException {
     connection.close();
     cluster.close();
+  }
+
+  @Test
+  void testRecursionIsChargedToItsUser() throws SQLException {
+    String numbers =
+        """
+        WITH RECURSIVE r(n) AS (SELECT generate_series(1, %d) %s SELECT n FROM r WHERE n < 0)
+        SELECT count(*) FROM r
+        """;
+    try (SqlClient administrator = new SqlClient(cluster.connect())) {
+      administrator.run("CREATE USER frugal PASSWORD 'a long password' IN ROLE reader");
+      administrator.run("ALTER ROLE frugal SET geoquilt.memory_limit = '8MB'");
+      assertThat(administrator.run(numbers.formatted(900_000, "UNION"))).containsExactly("900000");
+    }
+    try (SqlClient frugal =
+        new SqlClient(
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + cluster.port(1) + "/geoquilt",
+                "frugal",
+                "a long password"))) {
+      assertThat(frugal.failure(numbers.formatted(900_000, "UNION ALL"))).isEqualTo("53200");
+      assertThat(frugal.failure(numbers.formatted(350_000, "UNION"))).isEqualTo("53200");
+      // Each would fail if an earlier one had kept its bytes.
+      for (int again = 0; again < 3; again++) {
+        assertThat(frugal.run(numbers.formatted(350_000, "UNION ALL"))).containsExactly("350000");
+      }
+    }
   }
 
   private static String walk(String step) {

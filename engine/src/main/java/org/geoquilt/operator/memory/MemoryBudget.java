@@ -24,6 +24,9 @@ public final class MemoryBudget {
   /** Other queries are to blame for a lack of disk if they hold more than this part of it. */
   private static final double CROWDING_SHARE = 0.2;
 
+  /** It grants nothing, and has neither a cache nor a disk. */
+  public static final MemoryBudget NONE = ofNode(0, null, null);
+
   private final Map<String, UserShare> users;
   private final LowMemoryKiller killer;
   private final UserShare user;

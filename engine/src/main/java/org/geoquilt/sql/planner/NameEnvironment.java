@@ -2,6 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
@@ -10,6 +11,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
 
 /** What the names in one statement can mean. */
@@ -107,5 +110,13 @@ public interface NameEnvironment {
    */
   default BatchSource run(Plan plan) {
     throw SqlException.unsupported("running a query here");
+  }
+
+  /**
+   * Does work that holds the rows of {@link #run}, and charges them to the statement's user until
+   * it ends. Where no query can run, nothing can be reserved.
+   */
+  default <T> T withMemory(String purpose, Function<MemoryReservation, T> work) {
+    return work.apply(MemoryBudget.NONE.reserve(purpose));
   }
 }

@@ -10,14 +10,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.geoquilt.data.format.Quoting;
-import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -53,12 +52,16 @@ final class RecursiveQuery {
   /** The items of WITH so far that are not recursive, each after a comma. */
   private final List<Token> ordinary = new ArrayList<>();
 
+  /** It counts all that grows with the rows, until they are bound. */
+  private final MemoryReservation memory;
+
   private long bytes;
 
   /** False for an item that nothing reads. That is checked, but must have no effect. */
   private boolean runs;
 
-  private RecursiveQuery(QueryPlanner queries) {
+  private RecursiveQuery(QueryPlanner queries, MemoryReservation memory) {
+    this.memory = memory;
     // An item is planned behind a WITH of the items before it, which must not be resolved again.
     this.queries = new QueryPlanner(queries.environment(), queries.bindings());
     shared = queries.shared();
@@ -67,14 +70,20 @@ final class RecursiveQuery {
   /** The query without its recursive items, whose names are bound to their rows. */
   static Statement.Query resolve(Statement.Query query, QueryPlanner queries) {
     Tokens tokens = new Tokens(query.tokens());
-    Set<String> shared = queries.shared().names();
     boolean mayRecurse = tokens.accept("with", "recursive");
-    if (!mayRecurse && (shared.isEmpty() || !tokens.accept("with"))) {
+    if (!mayRecurse && (queries.shared().names().isEmpty() || !tokens.accept("with"))) {
       return query;
     }
-    RecursiveQuery recursion = new RecursiveQuery(queries);
+    return queries
+        .environment()
+        .withMemory(
+            "a WITH query",
+            memory -> new RecursiveQuery(queries, memory).resolve(tokens, mayRecurse));
+  }
+
+  private Statement.Query resolve(Tokens tokens, boolean mayRecurse) {
     List<WithItem> items = mayRecurse ? WithItem.parseAll(tokens) : WithItem.parseInOrder(tokens);
-    Set<String> repeated = new HashSet<>(shared);
+    Set<String> repeated = new HashSet<>(shared.names());
     Set<String> mentioned = new HashSet<>(tokens.rest().stream().map(Token::text).toList());
     for (WithItem item : items.reversed()) {
       if (mentioned.contains(item.name())) {
@@ -89,25 +98,25 @@ final class RecursiveQuery {
     }
     Set<String> readEarlier = new HashSet<>();
     for (WithItem item : items) {
-      recursion.runs = queries.bindings().withRows() && mentioned.contains(item.name());
-      Optional<SharedWithQueries.Rows> rows = queries.shared().find(item.name());
+      runs = queries.bindings().withRows() && mentioned.contains(item.name());
+      Optional<SharedWithQueries.Rows> rows = shared.find(item.name());
       if (rows.isEmpty() && mayRecurse && item.isRecursive()) {
-        rows = Optional.of(recursion.evaluate(item.name(), item.columns(), item.body()));
+        rows = Optional.of(evaluate(item.name(), item.columns(), item.body()));
       } else if (rows.isEmpty() && repeated.contains(item.name())) {
-        rows = recursion.drawOnce(item);
+        rows = drawOnce(item);
       }
       if (rows.isEmpty()) {
-        recursion.ordinary.addAll(afterComma(item));
+        ordinary.addAll(afterComma(item));
         readEarlier.addAll(item.reads());
       } else if (readEarlier.contains(item.name())) {
         throw SqlException.unsupported(
             "a volatile WITH query with the name of a table that an earlier one reads",
             "Give that query another name.");
       } else {
-        recursion.bind(item.name(), rows.get());
+        bind(item.name(), rows.get());
       }
     }
-    return recursion.inScope(tokens.rest());
+    return inScope(tokens.rest());
   }
 
   private void bind(String name, SharedWithQueries.Rows rows) {
@@ -170,7 +179,7 @@ final class RecursiveQuery {
               .formatted(name));
     }
     Tokens step = new Tokens(body.subList(union + 1, body.size()));
-    Set<Object> seen = !step.accept("distinct") && step.accept("all") ? null : new HashSet<>();
+    boolean keepsAll = !step.accept("distinct") && step.accept("all");
     // A step sees only the rows of the one before, so two readings of them would miss pairs.
     if (new TableReferences(step.rest())
             .all().stream().filter(each -> each.name().equals(new TableName(null, name))).count()
@@ -189,6 +198,7 @@ final class RecursiveQuery {
     PlannedQuery first =
         QueryPlanner.renamed(queries.shown(inScope(body.subList(0, union))), names);
     List<Column> columns = first.columns();
+    SeenRows seen = keepsAll ? null : new SeenRows(first.plan().types(), memory);
     List<Batch> all = new ArrayList<>();
     List<Batch> latest = newRows(first.plan(), seen);
     // The algebra knows only the working table's columns, so it serves every step.
@@ -210,13 +220,13 @@ final class RecursiveQuery {
         // With two rows, the translator cannot take the working table for a single row.
         Plan working =
             queries.bindings().bind(name, columns, List.of(latest.getFirst().take(new int[2])));
-        resident = ResidentStep.of(planOfStep.get(), working, queries.environment(), MAX_BYTES);
+        resident = ResidentStep.of(planOfStep.get(), working, queries.environment(), memory);
       }
       Plan working = queries.bindings().bind(name, columns, latest);
       Optional<Batch> found = resident.flatMap(own -> own.apply(((Values) working).rows()));
       latest =
           found.isPresent()
-              ? newRows(BatchSource.of(List.of(found.get())), first.plan().types(), seen)
+              ? newRows(BatchSource.of(List.of(found.get())), seen)
               : newRows(planOfStep.get(), seen);
     }
     return new SharedWithQueries.Rows(described(columns, inScope(step.rest())), all);
@@ -246,42 +256,34 @@ final class RecursiveQuery {
   }
 
   /** With no set of the rows seen before, all of them. No batch is empty. */
-  private List<Batch> newRows(Plan plan, Set<Object> seen) {
+  private List<Batch> newRows(Plan plan, SeenRows seen) {
     if (!queries.bindings().withRows()) {
       ExpressionExtractor.expressions(plan).forEach(queries.bindings()::note);
     }
-    return runs ? newRows(queries.environment().run(plan), plan.types(), seen) : List.of();
+    return runs ? newRows(queries.environment().run(plan), seen) : List.of();
   }
 
-  private List<Batch> newRows(BatchSource source, List<Type> types, Set<Object> seen) {
+  private List<Batch> newRows(BatchSource source, SeenRows seen) {
     List<Batch> kept = new ArrayList<>();
     try (source) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
-        Batch flat = rows.flat();
-        int[] fresh =
-            IntStream.range(0, flat.size())
-                .filter(row -> seen == null || seen.add(key(types, flat, row)))
-                .toArray();
-        if (fresh.length > 0) {
-          kept.add(flat.take(fresh).flat());
-          bytes += HeapSize.of(kept.getLast());
-        }
-        if (bytes > MAX_BYTES) {
-          throw tooLarge();
+        Batch fresh = seen == null ? rows.flat() : seen.add(rows.flat()).flat();
+        if (fresh.size() > 0) {
+          count(HeapSize.of(fresh));
+          kept.add(fresh);
         }
       }
     }
     return kept;
   }
 
-  private static Object key(List<Type> types, Batch rows, int row) {
-    return IntStream.range(0, types.size())
-        .mapToObj(
-            i ->
-                rows.column(i).isNull(row)
-                    ? null
-                    : ValueOrder.key(types.get(i), rows.column(i).get(row)))
-        .toList();
+  /** The table of values that the rows become is a copy of them. */
+  private void count(long rowBytes) {
+    bytes += rowBytes;
+    if (bytes > MAX_BYTES) {
+      throw tooLarge();
+    }
+    memory.add(2 * rowBytes);
   }
 
   private static SqlException tooLarge() {

@@ -15,6 +15,7 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.operator.Projection;
 import org.geoquilt.operator.key.RowComparator;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.TruthTests;
@@ -44,6 +45,14 @@ final class ResidentStep {
   /** A larger table is not scanned whole, however few of its rows a condition may leave. */
   private static final long MOST_STORED_ROWS = 1 << 20;
 
+  /** Of all the tables' rows together. */
+  private static final long MOST_BYTES = 16 << 20;
+
+  /** A table is held twice while it is read, and then once with its indexes. */
+  private static final int COPIES = 2;
+
+  private static final int INDEX_BYTES_OF_A_ROW = 64;
+
   /** Gives a plan's rows for a working table, or nothing if it leaves them to a query. */
   private interface Operator extends Function<Batch, Optional<Batch>> {
     default Operator then(UnaryOperator<Batch> next) {
@@ -52,32 +61,39 @@ final class ResidentStep {
   }
 
   private final NameEnvironment environment;
-  private long bytesLeft;
+  private final MemoryReservation memory;
+  private long bytesLeft = MOST_BYTES;
   private Operator root;
 
-  private ResidentStep(NameEnvironment environment, long mostBytes) {
+  private ResidentStep(NameEnvironment environment, MemoryReservation memory) {
     this.environment = environment;
-    bytesLeft = mostBytes;
+    this.memory = memory;
   }
 
   /**
    * Returns nothing unless the step only filters, projects, sorts and joins with small tables.
    *
    * @param working the very leaf of the step's plan that has the working table
-   * @param mostBytes of all the tables' rows together
+   * @param memory grows by the tables that it keeps, if it has room to spare
    */
   static Optional<ResidentStep> of(
-      Plan step, Plan working, NameEnvironment environment, long mostBytes) {
+      Plan step, Plan working, NameEnvironment environment, MemoryReservation memory) {
     if (!Determinism.isDeterministic(step)) {
       return Optional.empty();
     }
-    ResidentStep resident = new ResidentStep(environment, mostBytes);
-    return unlessItFails(
-        () -> {
-          Plan pushed = PredicatePushdown.apply(TruthTests.apply(marked(step, working)));
-          resident.root = resident.compile(ColumnPruning.apply(pushed)).orElse(null);
-          return resident.root == null ? Optional.empty() : Optional.of(resident);
-        });
+    ResidentStep resident = new ResidentStep(environment, memory);
+    long before = memory.bytes();
+    Optional<ResidentStep> compiled =
+        unlessItFails(
+            () -> {
+              Plan pushed = PredicatePushdown.apply(TruthTests.apply(marked(step, working)));
+              resident.root = resident.compile(ColumnPruning.apply(pushed)).orElse(null);
+              return resident.root == null ? Optional.empty() : Optional.of(resident);
+            });
+    if (compiled.isEmpty()) {
+      memory.resize(before);
+    }
+    return compiled;
   }
 
   /** Returns the step's rows for this working table, or nothing if a query must find them. */
@@ -181,8 +197,10 @@ final class ResidentStep {
     try (BatchSource source = environment.run(table)) {
       for (Batch rows = source.next(); rows != null; rows = source.next()) {
         batches.add(rows.flat());
-        bytesLeft -= HeapSize.of(batches.getLast());
-        if (bytesLeft < 0) {
+        long bytes = HeapSize.of(batches.getLast());
+        bytesLeft -= bytes;
+        long held = COPIES * bytes + (long) INDEX_BYTES_OF_A_ROW * rows.size();
+        if (bytesLeft < 0 || !memory.tryResize(memory.bytes() + held)) {
           return Optional.empty();
         }
       }

@@ -2,6 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.SequencePosition;
@@ -9,6 +10,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
 
 /** A statement's environment with another snapshot, such as today's for a query of the past. */
@@ -57,5 +59,10 @@ record SnapshotEnvironment(
   @Override
   public BatchSource run(Plan plan) {
     return statement.run(plan);
+  }
+
+  @Override
+  public <T> T withMemory(String purpose, Function<MemoryReservation, T> work) {
+    return statement.withMemory(purpose, work);
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.geoquilt.cluster.dispatch.Dispatcher;
+import org.geoquilt.cluster.dispatch.Principal;
 import org.geoquilt.cluster.health.ClusterDirectory;
 import org.geoquilt.cluster.health.WorkerLoad;
 import org.geoquilt.cluster.health.WorkerStatus;
@@ -112,7 +113,7 @@ public final class QueryDriver {
             id,
             request.client().principal(),
             request.snapshot(),
-            request.client().principal().budgetOn(memory));
+            budgetOf(request.client().principal()));
     RunningQuery query = new RunningQuery(id, request, scope.metered(plan), scope, observer);
     log.started(id, request.client().pid(), query);
     sessionListeners.getOrDefault(request.client().pid(), _ -> {}).accept(query);
@@ -124,6 +125,11 @@ public final class QueryDriver {
     RunningWrite write = new RunningWrite(log, lastId.incrementAndGet(), client, sql, owner);
     log.started(write);
     return write;
+  }
+
+  /** Returns a new budget for one query of this user at this gateway. */
+  public MemoryBudget budgetOf(Principal principal) {
+    return principal.budgetOn(memory);
   }
 
   /** A distributed plan for the request, which relies on no column being unique. */

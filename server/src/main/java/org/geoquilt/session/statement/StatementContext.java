@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.ObjectClass;
@@ -21,6 +22,7 @@ import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.session.access.NewObjects;
 import org.geoquilt.session.activity.Backend;
@@ -430,6 +432,11 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
       throw SqlException.unsupported("a subquery in ALTER TABLE");
     }
     return queries.run(plan);
+  }
+
+  @Override
+  public <T> T withMemory(String purpose, Function<MemoryReservation, T> work) {
+    return queries.withMemory(purpose, work);
   }
 
   public String setting(String name) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;
@@ -16,6 +17,8 @@ import org.geoquilt.expression.function.SequenceCalls;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.metadata.audit.AuditEvent;
 import org.geoquilt.operator.ExchangeLimits;
+import org.geoquilt.operator.memory.MemoryBudget;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.ResultShard;
 import org.geoquilt.plan.Determinism;
@@ -178,6 +181,17 @@ public final class StatementQueries {
     }
     repeatable &= Determinism.isRepeatable(plan);
     return watched(services.driver().start(request(plan)));
+  }
+
+  /** The work has a budget like that of a query, and is stopped if another user needs it. */
+  <T> T withMemory(String purpose, Function<MemoryReservation, T> work) {
+    MemoryBudget budget = services.driver().budgetOf(transaction.access().principal());
+    Runnable unregister = budget.whenPreempted(cancellation::cancel);
+    try (MemoryReservation memory = budget.reserve(purpose)) {
+      return work.apply(memory);
+    } finally {
+      unregister.run();
+    }
   }
 
   /** Runs a query for what planning needs to know, whoever asks and whatever the statement is. */
