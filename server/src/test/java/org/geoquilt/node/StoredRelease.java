@@ -23,6 +23,9 @@ public record StoredRelease(String name) {
   /** It has one coordinator too. */
   public static final StoredRelease THIRD = new StoredRelease("release-0.3");
 
+  /** It has one coordinator too, and the catalog's format of release 0.4. */
+  public static final StoredRelease FIFTH = new StoredRelease("release-0.5");
+
   /** Of the administrator. */
   static final String PASSWORD = "fixture";
 

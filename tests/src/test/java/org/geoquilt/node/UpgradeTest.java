@@ -254,21 +254,40 @@ class UpgradeTest {
   /** That release reads entries up to format 3, and cannot start without these three. */
   @Test
   void testThirdReleaseIsReadAsItIsAndThenShutOut() throws Exception {
-    StoredRelease.THIRD.unpackInto(directory);
+    requireReadAndShutOut(StoredRelease.THIRD, 3);
+  }
+
+  /** Releases 0.4 and 0.5 both read entries up to format 4. */
+  @Test
+  void testFifthReleaseIsReadAsItIsAndThenShutOut() throws Exception {
+    requireReadAndShutOut(StoredRelease.FIFTH, 4);
+  }
+
+  private void requireReadAndShutOut(StoredRelease release, int lastFormat) throws Exception {
+    release.unpackInto(directory);
     cluster = new TestCluster(directory, 1, 4);
 
     assertThat(answers()).isEqualTo(Files.readAllLines(directory.resolve("answers")));
     try (ZooKeeperStore store = new CatalogCopies(cluster).connect(1)) {
       assertThat(List.of("/geoquilt", "/geoquilt/head", "/geoquilt/ids"))
           .map(path -> ByteBuffer.wrap(store.read(path).orElseThrow().data()).getInt(Integer.BYTES))
-          .allMatch(format -> format > 3);
+          .allMatch(format -> format > lastFormat);
     }
     requireTheSameUsersAndRules();
   }
 
   @Test
   void testBackupOfTheThirdReleaseIsRestored() throws Exception {
-    StoredRelease.THIRD.unpackInto(directory);
+    requireRestored(StoredRelease.THIRD);
+  }
+
+  @Test
+  void testBackupOfTheFifthReleaseIsRestored() throws Exception {
+    requireRestored(StoredRelease.FIFTH);
+  }
+
+  private void requireRestored(StoredRelease release) throws Exception {
+    release.unpackInto(directory);
     cluster = new TestCluster(Files.createDirectory(directory.resolve("new")), 1, 1);
     try (Connection connection = cluster.connect()) {
       assertThat(new Restore(connection, directory.resolve("backup")).run().rows()).isEqualTo(437);

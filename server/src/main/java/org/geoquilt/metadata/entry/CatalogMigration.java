@@ -21,8 +21,8 @@ import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
  *       rewritten.
  *   <li>The head and the id counter go first. From then on, no earlier release can start, read or
  *       write.
- *   <li>All other entries of format 1 follow, a batch at a time. Those of formats 2 and 3 are read
- *       as they are.
+ *   <li>All other entries of format 1 follow, a batch at a time. Those of later formats are read as
+ *       they are.
  *   <li>One commit adds the version that {@code NamespaceUpgrade} makes of the head.
  *   <li>The identity goes last, and says that it is done.
  * </ol>

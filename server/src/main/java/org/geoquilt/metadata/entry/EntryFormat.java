@@ -24,7 +24,7 @@ public final class EntryFormat {
   /** "GQCT". No entry of release 0.1 starts with it, so that release refuses ours. */
   private static final int MAGIC = 0x47514354;
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** The first with this frame. Its messages are read as they are, but lack the later fields. */
   private static final int FIRST_FRAMED_VERSION = 2;

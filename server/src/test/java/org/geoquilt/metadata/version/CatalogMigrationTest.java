@@ -301,7 +301,7 @@ class CatalogMigrationTest {
   @Test
   void anEntryThatIsDamagedOrOfALaterFormatIsRefused() {
     byte[] entry = EntryFormat.encode(CatalogEntries.scalar(300));
-    assertThat(HexFormat.of().formatHex(entry)).startsWith("475143540000000408ac02");
+    assertThat(HexFormat.of().formatHex(entry)).startsWith("475143540000000508ac02");
     for (int bit = 0; bit < Byte.SIZE * entry.length; bit++) {
       byte[] changed = entry.clone();
       changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
