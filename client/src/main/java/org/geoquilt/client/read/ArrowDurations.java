@@ -1,5 +1,6 @@
 package org.geoquilt.client.read;
 
+import java.util.function.IntFunction;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,15 +17,25 @@ import org.apache.arrow.flatbuf.Type;
  * @param places how many decimal places of a second the counts have, if the field is a duration
  */
 record ArrowDurations(String name, byte type, int places, List<ArrowDurations> members) {
-  static ArrowDurations of(Field field) {
+  /** Returns so many sibling fields in their order, by their {@link DistinctNames}. */
+  static Map<String, Field> byName(int count, IntFunction<Field> fieldAt) {
+    List<Field> fields = IntStream.range(0, count).mapToObj(fieldAt).toList();
+    List<String> names = DistinctNames.of(fields.stream().map(Field::name).toList());
+    Map<String, Field> named = new LinkedHashMap<>();
+    IntStream.range(0, count).forEach(at -> named.put(names.get(at), fields.get(at)));
+    return named;
+  }
+
+  static ArrowDurations of(Map.Entry<String, Field> named) {
+    Field field = named.getValue();
     // The units are numbered from seconds on, in steps of a thousand.
     int places =
         field.typeType() == Type.Duration ? 3 * ((Duration) field.type(new Duration())).unit() : 0;
     return new ArrowDurations(
-        field.name(),
+        named.getKey(),
         field.typeType(),
         places,
-        IntStream.range(0, field.childrenLength()).mapToObj(at -> of(field.children(at))).toList());
+        byName(field.childrenLength(), field::children).entrySet().stream().map(ArrowDurations::of).toList());
   }
 
   boolean isDuration() {

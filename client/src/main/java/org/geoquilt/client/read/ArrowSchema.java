@@ -15,7 +15,8 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 
 /**
- * What the Arrow schema in a Parquet file says beyond Parquet's own types, by the names of columns.
+ * What the Arrow schema in a Parquet file says beyond Parquet's own types, by the {@link
+ * DistinctNames} of its fields.
  *
  * @param shapes GeoArrow's descriptions, in the form that GeoParquet has
  * @param durations for each column that holds some, where they are
@@ -34,12 +35,12 @@ record ArrowSchema(Map<String, JsonNode> shapes, Map<String, ArrowDurations> dur
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(base64));
       bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
       Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
-      for (int at = 0; at < schema.fieldsLength(); at++) {
-        Field field = schema.fields(at);
-        describe(field).ifPresent(description -> found.shapes.put(field.name(), description));
+      for (Map.Entry<String, Field> field : ArrowDurations.byName(schema.fieldsLength(), schema::fields).entrySet()) {
+        describe(field.getValue())
+            .ifPresent(description -> found.shapes.put(field.getKey(), description));
         ArrowDurations durations = ArrowDurations.of(field);
         if (durations.hasAny()) {
-          found.durations.put(field.name(), durations);
+          found.durations.put(field.getKey(), durations);
         }
       }
     } catch (RuntimeException | StackOverflowError e) {

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import org.apache.parquet.CorruptDeltaByteArrays;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.example.data.Group;
@@ -52,7 +52,7 @@ final class ParquetBatches {
   private final ParquetRecords file;
   private final List<Type> fields;
   private final List<Type> assembled;
-  private final Predicate<BlockMetaData> isWanted;
+  private final IntPredicate isWanted;
   private final List<ParquetChunk> chunks = new ArrayList<>();
   private RecordReader<Group> records;
   private double bytesOfRecord;
@@ -60,8 +60,8 @@ final class ParquetBatches {
   private long nextRow;
   private long leftInGroup;
 
-  /** It passes over the row groups that are not wanted. */
-  ParquetBatches(ParquetRecords file, List<Type> fields, Predicate<BlockMetaData> isWanted) {
+  /** It passes over the row groups whose numbers are not wanted. */
+  ParquetBatches(ParquetRecords file, List<Type> fields, IntPredicate isWanted) {
     this.file = file;
     this.fields = fields;
     this.isWanted = isWanted;
@@ -141,7 +141,7 @@ final class ParquetBatches {
   private void open(int number) throws IOException {
     BlockMetaData group = file.groups().get(number);
     long rows = ParquetRecords.requireWithin(group.getRowCount(), Long.MAX_VALUE);
-    if (rows == 0 || !isWanted.test(group)) {
+    if (rows == 0 || !isWanted.test(number)) {
       nextRow += rows;
       return;
     }

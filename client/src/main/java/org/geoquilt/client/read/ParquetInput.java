@@ -1,5 +1,11 @@
 package org.geoquilt.client.read;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Streams;
+import java.util.function.IntPredicate;
+import java.util.Collections;
+import java.util.Map;
+import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -45,7 +51,10 @@ final class ParquetInput {
   private final ArrowSchema arrow;
   private final List<org.apache.parquet.schema.Type> fields;
 
-  /** Those of the fields, and then that of a named range index. */
+  /**
+   * Those that the file gives the fields, and then that of a named range index. They may repeat, so
+   * a field is looked up by its {@link #key}.
+   */
   private final List<String> names;
 
   /**
@@ -63,15 +72,19 @@ final class ParquetInput {
     Optional<String> encoded = file.metadata("ARROW:schema");
     arrow = encoded.isEmpty() ? ArrowSchema.NONE : ArrowSchema.parse(encoded.get());
     geo = ParquetValues.JSON.readTree(file.metadata("geo").orElse("{}"));
-    String boxes = description(primaryName()).at("/covering/bbox/xmin/0").asText(null);
-    fields =
-        file.fields().stream()
-            .filter(field -> field.isPrimitive() || !field.getName().equals(boxes))
+    requireDescriptionsOfOneField();
+    String boxes = covering(description(primaryName())).at("/xmin/0").asText(null);
+    List<Integer> kept =
+        IntStream.range(0, file.fields().size())
+            .filter(at -> file.fields().get(at).isPrimitive() || !file.names().get(at).equals(boxes))
+            .boxed()
             .toList();
-    List<String> stored = fields.stream().map(field -> field.getName()).toList();
+    fields = kept.stream().map(file.fields()::get).toList();
+    List<String> stored = kept.stream().map(file.names()::get).toList();
     nativeKinds =
-        stored.stream()
-            .map(name -> GeoArrowShapes.kindOf(description(name).path("encoding").asText()))
+        fields.stream()
+            .map(field -> description(field.getName()).path("encoding").asText())
+            .map(GeoArrowShapes::kindOf)
             .toList();
     rangeIndex =
         ParquetValues.JSON.readTree(file.metadata("pandas").orElse("{}")).at("/index_columns/0");
@@ -87,6 +100,30 @@ final class ParquetInput {
         hasRange && !stored.contains(index)
             ? Stream.concat(stored.stream(), Stream.of(index)).toList()
             : stored;
+  }
+
+  /** GeoParquet knows a field only by its name, so it cannot say which of two it describes. */
+  private void requireDescriptionsOfOneField() {
+    for (Map.Entry<String, JsonNode> described : geo.path("columns").properties()) {
+      checkArgument(
+          hints.noGeometry() || Collections.frequency(file.names(), described.getKey()) <= 1,
+          "its GeoParquet metadata describes \"%s\", and several fields have that name; rename them",
+          described.getKey());
+    }
+  }
+
+  /** Returns the paths of a shape's covering, unless one of them may mean several fields. */
+  private JsonNode covering(JsonNode description) {
+    JsonNode sides = description.at("/covering/bbox");
+    return Streams.stream(sides)
+            .allMatch(path -> Collections.frequency(file.names(), path.path(0).asText()) == 1)
+        ? sides
+        : MissingNode.getInstance();
+  }
+
+  /** Returns the name that only this field has, and the range index's own for that. */
+  private String key(int at) {
+    return at < fields.size() ? fields.get(at).getName() : names.get(at);
   }
 
   static void read(InputFile input, RowVisitor visitor) throws IOException {
@@ -131,15 +168,8 @@ final class ParquetInput {
   private void readBlocks(ShapeColumns shape, List<Column> columns, RowVisitor visitor)
       throws IOException {
     Function<ParquetBatches.Rows, ParsedRows> parser = parser(shape, columns);
-    List<String> geometry = shape.positions().stream().map(names::get).toList();
     ParquetBatches batches =
-        new ParquetBatches(
-            file,
-            fields,
-            hints.box() == null
-                ? _ -> true
-                : new RowGroupBounds(hints.box(), geometry, description(geometry.getFirst()))
-                    ::mayHaveRows);
+        new ParquetBatches(file, fields, hints.box() == null ? _ -> true : groupsInBox(shape));
     List<ParquetBatches.Rows> block = new ArrayList<>();
     long bytes = 0;
     for (ParquetBatches.Rows rows = batches.next(); rows != null; rows = batches.next()) {
@@ -152,6 +182,13 @@ final class ParquetInput {
       }
     }
     visitor.block(new Block(block, bytes, parser));
+  }
+
+  private IntPredicate groupsInBox(ShapeColumns shape) {
+    List<String> geometry = shape.positions().stream().map(this::key).toList();
+    RowGroupBounds bounds =
+        new RowGroupBounds(file, hints.box(), geometry, covering(description(geometry.getFirst())));
+    return group -> ParquetRecords.unchecked(() -> bounds.mayHaveRows(group));
   }
 
   private record Block(
@@ -170,7 +207,7 @@ final class ParquetInput {
             .filter(at -> columns.get(at).type() == Type.GEOGRAPHY)
             .filter(
                 at ->
-                    description(names.get(at))
+                    description(key(at))
                         .path("orientation")
                         .asText()
                         .equals("counterclockwise"))
@@ -201,7 +238,7 @@ final class ParquetInput {
     List<FieldValues> columns = new ArrayList<>();
     for (int at = 0; at < fields.size(); at++) {
       boolean isAsStored =
-          !arrow.durations().containsKey(names.get(at)) && nativeKinds.get(at) == null;
+          !arrow.durations().containsKey(key(at)) && nativeKinds.get(at) == null;
       columns.add(isAsStored ? rows.values(at) : new FieldValues.ByRow());
     }
     if (names.size() > fields.size()) {
@@ -230,11 +267,11 @@ final class ParquetInput {
         at ->
             at == fields.size()
                 ? Long.toString(rangeIndex(rows.first() + row))
-                : ParquetRecords.unchecked(() -> text(rows.value(row, at, names.get(at)), at)));
+                : ParquetRecords.unchecked(() -> text(rows.value(row, at, key(at)), at)));
   }
 
   private String text(Object stored, int field) {
-    ArrowDurations durations = arrow.durations().get(names.get(field));
+    ArrowDurations durations = arrow.durations().get(key(field));
     Object value = durations == null ? stored : durations.withUnits(stored);
     GeometryType kind = nativeKinds.get(field);
     return kind == null || value == null
@@ -280,7 +317,7 @@ final class ParquetInput {
 
   private boolean isSpatial(int at) {
     return at < fields.size()
-        && (description(names.get(at)).isObject() || declaredSystem(at) != null);
+        && (description(key(at)).isObject() || declaredSystem(at) != null);
   }
 
   /** A further spatial column whose shapes cannot be placed is kept as its bytes. */
@@ -289,7 +326,7 @@ final class ParquetInput {
     if (isPrimary || (isSpatial(at) && !hints.noGeometry())) {
       try {
         boolean isSpherical =
-            !description(name).path("edges").asText("planar").equals("planar")
+            !description(key(at)).path("edges").asText("planar").equals("planar")
                 || fields.get(at).getLogicalTypeAnnotation()
                     instanceof GeographyLogicalTypeAnnotation;
         List<String> modifiers = List.of("Geometry", Integer.toString(srid(at)));
@@ -302,13 +339,13 @@ final class ParquetInput {
     }
     return new Column(
         name,
-        arrow.durations().containsKey(name) && arrow.durations().get(name).isDuration()
+        arrow.durations().containsKey(key(at)) && arrow.durations().get(key(at)).isDuration()
             ? Type.INTERVAL
             : ParquetValues.typeOf(fields.get(at)));
   }
 
   private int srid(int at) throws IOException {
-    JsonNode description = description(names.get(at));
+    JsonNode description = description(key(at));
     String encoding = description.path("encoding").asText("WKB");
     if (!encoding.equals("WKB") && nativeKinds.get(at) == null) {
       throw new IllegalArgumentException(

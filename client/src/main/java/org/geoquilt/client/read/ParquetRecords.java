@@ -1,5 +1,8 @@
 package org.geoquilt.client.read;
 
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.column.impl.ColumnReadStoreImpl;
+import org.apache.parquet.column.ColumnReader;
 import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
@@ -33,11 +36,15 @@ import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
-/** An open Parquet file: its footer, its chunks and its records. Any damage is an IOException. */
+/**
+ * An open Parquet file: its footer, its chunks and its records. No two of its fields have one name;
+ * see {@link ParquetFooter}. Any damage is an IOException.
+ */
 final class ParquetRecords implements Closeable {
   private final LocalInputFile input;
   private final ParquetFileReader file;
   private final MessageType schema;
+  private final List<String> names;
   private final FileChannel bytes;
 
   ParquetRecords(Path path) throws IOException {
@@ -47,7 +54,15 @@ final class ParquetRecords implements Closeable {
             .withCodecFactory(new ParquetCodecs())
             .usePageChecksumVerification(true)
             .build();
-    file = guarded(() -> ParquetFileReader.open(input, options));
+    SeekableInputStream in = input.newStream();
+    try {
+      ParquetFooter footer = guarded(() -> ParquetFooter.read(in, input.getLength(), options));
+      names = footer.names();
+      file = guarded(() -> ParquetFileReader.open(input, footer.metadata(), options, in));
+    } catch (IOException failure) {
+      in.close();
+      throw failure;
+    }
     schema = file.getFileMetaData().getSchema();
     bytes = FileChannel.open(path);
   }
@@ -58,6 +73,11 @@ final class ParquetRecords implements Closeable {
 
   List<Type> fields() {
     return schema.getFields();
+  }
+
+  /** Returns the names that the file itself gives the {@link #fields}, which may repeat. */
+  List<String> names() {
+    return names;
   }
 
   long rows() {
@@ -85,13 +105,36 @@ final class ParquetRecords implements Closeable {
 
   /** Returns the records of a row group, with these fields alone. */
   RecordReader<Group> records(int group, List<Type> fields) throws IOException {
-    requirePiecesToFit(chunksOf(groups().get(group), fields));
     MessageType wanted = new MessageType(schema.getName(), fields);
-    file.setRequestedSchema(wanted);
     return new ColumnIOFactory(writer())
         .getColumnIO(wanted)
-        .getRecordReader(
-            new FilledPages(file.readRowGroup(group)), new GroupRecordConverter(wanted));
+        .getRecordReader(pages(group, wanted), new GroupRecordConverter(wanted));
+  }
+
+  /** Returns the values of one column of a row group, at any depth, without their records. */
+  ColumnReader values(int group, ColumnPath column) throws IOException {
+    String[] path = column.toArray();
+    MessageType wanted = new MessageType(schema.getName(), only(schema, path, 0));
+    return new ColumnReadStoreImpl(
+            pages(group, wanted),
+            new GroupRecordConverter(wanted).getRootConverter(),
+            wanted,
+            writer())
+        .getColumnReader(wanted.getColumnDescription(path));
+  }
+
+  /** Returns the member that the path names at this depth, without what the path leaves aside. */
+  private static Type only(GroupType parent, String[] path, int depth) {
+    Type member = parent.getType(path[depth]);
+    return member.isPrimitive()
+        ? member
+        : member.asGroupType().withNewFields(only(member.asGroupType(), path, depth + 1));
+  }
+
+  private PageReadStore pages(int group, MessageType wanted) throws IOException {
+    requirePiecesToFit(chunksOf(groups().get(group), wanted.getFields()));
+    file.setRequestedSchema(wanted);
+    return new FilledPages(file.readRowGroup(group));
   }
 
   static List<ColumnChunkMetaData> chunksOf(BlockMetaData group, List<Type> fields) {

@@ -1,5 +1,10 @@
 package org.geoquilt.client.read;
 
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReader;
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.util.Arrays;
@@ -16,39 +21,73 @@ import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
  * spatial type, of GeoParquet's covering, of natively encoded points, or of two columns of numbers.
  *
  * @param geometry the names of the one or two fields that make the geometry
- * @param description what GeoParquet says of the first
+ * @param covering GeoParquet's paths of the columns that hold each shape's box, or a missing node
  */
-record RowGroupBounds(RowBox box, List<String> geometry, JsonNode description) {
-  boolean mayHaveRows(BlockMetaData group) {
+record RowGroupBounds(ParquetRecords file, RowBox box, List<String> geometry, JsonNode covering) {
+  boolean mayHaveRows(int number) throws IOException {
+    BlockMetaData group = file.groups().get(number);
     List<String> first = List.of(geometry.getFirst());
     if (geometry.size() == 2) {
-      List<String> second = List.of(geometry.getLast());
-      return mayMeet(group, List.of(first, second, first, second));
+      return mayHavePoints(group, first, List.of(geometry.getLast()));
     }
-    List<String> x = List.of(geometry.getFirst(), "x");
-    List<String> y = List.of(geometry.getFirst(), "y");
-    return mayMeet(group, List.of(x, y, x, y))
-        && mayMeet(group, Stream.of("xmin", "ymin", "xmax", "ymax").map(this::covering).toList())
+    return mayHavePoints(
+            group, List.of(geometry.getFirst(), "x"), List.of(geometry.getFirst(), "y"))
         && chunk(group, first)
             .map(ColumnChunkMetaData::getGeospatialStatistics)
             .map(GeospatialStatistics::getBoundingBox)
             .filter(BoundingBox::isXYValid)
             .filter(bounds -> !bounds.isXYEmpty())
             .map(at -> box.mayMeet(at.getXMin(), at.getYMin(), at.getXMax(), at.getYMax()))
-            .orElse(true);
+            .orElse(true)
+        && mayHaveCoverings(number);
   }
 
-  private List<String> covering(String side) {
-    return Streams.stream(description.at("/covering/bbox/" + side)).map(JsonNode::asText).toList();
-  }
-
-  /** The paths are those of the columns that hold the west, the south, the east and the north. */
-  private boolean mayMeet(BlockMetaData group, List<List<String>> sides) {
+  private boolean mayHavePoints(BlockMetaData group, List<String> x, List<String> y) {
     return box.mayMeet(
-        bound(group, sides.get(0), false),
-        bound(group, sides.get(1), false),
-        bound(group, sides.get(2), true),
-        bound(group, sides.get(3), true));
+        bound(group, x, false), bound(group, y, false), bound(group, x, true), bound(group, y, true));
+  }
+
+  /**
+   * The covering of a shape across the antimeridian has its west beyond its east, and reaches past
+   * both. No statistic shows whether a group has such a one, so the statistics of longitudes count
+   * only once those two columns have been read.
+   */
+  private boolean mayHaveCoverings(int number) throws IOException {
+    BlockMetaData group = file.groups().get(number);
+    double south = bound(group, side("ymin"), false);
+    double north = bound(group, side("ymax"), true);
+    return box.mayMeet(Double.NaN, south, Double.NaN, north)
+        && (box.mayMeet(
+                bound(group, side("xmin"), false), south, bound(group, side("xmax"), true), north)
+            || hasWrappedCovering(number));
+  }
+
+  /** Both columns must exist, and hold floating-point numbers. */
+  private boolean hasWrappedCovering(int number) throws IOException {
+    ColumnReader wests = file.values(number, ColumnPath.get(side("xmin").toArray(String[]::new)));
+    ColumnReader easts = file.values(number, ColumnPath.get(side("xmax").toArray(String[]::new)));
+    for (long left = file.groups().get(number).getRowCount(); left > 0; left--) {
+      if (next(wests) > next(easts)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns NaN for NULL. */
+  private static double next(ColumnReader values) {
+    ColumnDescriptor column = values.getDescriptor();
+    double value = Double.NaN;
+    if (values.getCurrentDefinitionLevel() == column.getMaxDefinitionLevel()) {
+      boolean isFloat = column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.FLOAT;
+      value = isFloat ? values.getFloat() : values.getDouble();
+    }
+    values.consume();
+    return value;
+  }
+
+  private List<String> side(String name) {
+    return Streams.stream(covering.path(name)).map(JsonNode::asText).toList();
   }
 
   /** Returns NaN if it is not known. A float may have been rounded inwards, so it is widened. */

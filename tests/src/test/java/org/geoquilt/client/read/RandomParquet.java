@@ -1,5 +1,11 @@
 package org.geoquilt.client.read;
 
+import org.apache.parquet.format.Util;
+import org.apache.parquet.format.FileMetaData;
+import java.util.function.UnaryOperator;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -156,7 +162,26 @@ public final class RandomParquet {
     }
   }
 
-  static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema, String geo) {
+  /** Gives fields one name, as Arrow does after a join. The library's writer cannot. */
+  public static void removeDigitsFromNames(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+    int start = bytes.length - 8 - length;
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, length));
+    UnaryOperator<String> shorten = name -> name.replaceAll("\\d", "");
+    footer.schema.forEach(element -> element.name = shorten.apply(element.name));
+    footer.row_groups.stream()
+        .flatMap(group -> group.columns.stream())
+        .forEach(chunk -> chunk.meta_data.path_in_schema.replaceAll(shorten));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(bytes, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.write(ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(out.size() - start).array());
+    out.write(bytes, bytes.length - 4, 4);
+    Files.write(file, out.toByteArray());
+  }
+
+  public static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema, String geo) {
     return ExampleParquetWriter.builder(new LocalOutputFile(file))
         .withConf(new PlainParquetConfiguration())
         .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
