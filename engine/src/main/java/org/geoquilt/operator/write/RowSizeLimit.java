@@ -1,5 +1,8 @@
 package org.geoquilt.operator.write;
 
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.data.vector.PointColumn;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -39,9 +42,14 @@ final class RowSizeLimit {
 
   private RowSizeLimit() {}
 
-  /** Fails with 54000 if a row is too long. Values that have yet to be read are not counted. */
+  /** Fails with 54000 if a row is too long, wherever its values come from. */
   static void check(String table, Batch rows, LongSupplier otherHeap) {
-    List<Vector> columns = rows.columns().stream().filter(RowSizeLimit::holdsObjects).toList();
+    List<Vector> columns = 
+        rows.columns().stream()
+            .filter(column -> PointColumn.of(column) == null)
+            .map(column -> column instanceof DictionaryVector(ObjectVector _, _) ? column : column.flat())
+            .filter(column -> !(column instanceof LongVector || column instanceof DoubleVector))
+            .toList();
     long longest = 0;
     for (int row = 0; row < rows.size() && !columns.isEmpty(); row++) {
       if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length())
@@ -59,11 +67,6 @@ final class RowSizeLimit {
             null);
       }
     }
-  }
-
-  private static boolean holdsObjects(Vector column) {
-    return column instanceof ObjectVector
-        || (column instanceof DictionaryVector coded && holdsObjects(coded.dictionary()));
   }
 
   private static long escapedBytes(String text) {

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.write;
 
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,9 +28,13 @@ class RowSizeLimitTest {
 
   /** Checks a row whose columns all share one text, so that the test needs little memory. */
   private static Batch finish(int width, String text) {
+    return finish(width, Vector.constant(Type.TEXT, text, 1));
+  }
+
+  private static Batch finish(int width, Vector column) {
     List<Column> columns = Collections.nCopies(width, new Column("c", Type.TEXT, List.of(), false));
     return new ConstraintChecker(new RowConstraints("notes", columns, Map.of(), List.of()))
-        .finish(new Batch(1, Collections.nCopies(width, Vector.constant(Type.TEXT, text, 1))));
+        .finish(new Batch(1, Collections.nCopies(width, column)));
   }
 
   @Test
@@ -56,6 +62,32 @@ class RowSizeLimitTest {
               () ->
                   checker.finish(
                       new Batch(1, List.of(Vector.constant(Type.NUMERIC_ARRAY, array, 1)))))
+          .hasMessageContaining("is longer than");
+    }
+  }
+
+
+  @Test
+  void testValuesThatComeFromAStoredRowCount() {
+    Vector unread =
+        new LazyVector() {
+          @Override
+          protected Vector load() {
+            return Vector.of(Type.TEXT, "a".repeat(MEBIBYTE));
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+
+          @Override
+          public Vector take(int[] rows) {
+            return this;
+          }
+        };
+    for (Vector column : List.of(unread, new DictionaryVector(unread, new int[1]))) {
+      assertThatThrownBy(() -> finish(MOST_MEBIBYTES + 1, column))
           .hasMessageContaining("is longer than");
     }
   }
