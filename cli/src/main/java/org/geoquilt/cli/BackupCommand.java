@@ -1,5 +1,8 @@
 package org.geoquilt.cli;
 
+import org.geoquilt.sql.parser.StatementParser;
+import org.geoquilt.client.backup.BackupCheck;
+import org.geoquilt.client.UnknownOutcomeException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Optional;
@@ -16,8 +19,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
-    description = "Write one snapshot of all tables, and the users, to a new directory.")
+    description = "Write one snapshot of all tables, and the users, to a new directory.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Written, and checked as by `restore --check`.",
+      "1:Failed, and no backup was made.",
+      "2:The command line is wrong.",
+      "3:Not known whether it was finished; `restore --check` tells."
+    })
 final class BackupCommand implements Callable<Integer> {
+  static final BackupCheck CHECK = new BackupCheck(StatementParser::parse);
+
   @Parameters(
       paramLabel = "BACKUP",
       converter = Addresses.OfBackup.class,
@@ -60,8 +72,13 @@ final class BackupCommand implements Callable<Integer> {
             new SnapshotReaders(number -> server.open(number, "geoquilt backup"), jobs);
         RowBar progress = new RowBar()) {
       manifest =
-          new Backup(readers, backup, progress)
+          new Backup(readers, backup, progress, CHECK)
               .run(!noSnapshots, Optional.ofNullable(since), System.out::println);
+    } catch (UnknownOutcomeException e) {
+      return UnknownOutcome.report(
+          e.getMessage(),
+          "The backup is sound if `restore %s --check` passes. Otherwise make another in a new place."
+              .formatted(backup));
     }
     manifest
         .namedSnapshots()

@@ -6,8 +6,6 @@ import org.geoquilt.client.read.InputFile;
 
 /** Tells a person what became of a load. */
 record LoadReport(String label, String table) {
-  private static final int IN_DOUBT = 3;
-
   void created(List<String> columns) {
     if (!columns.isEmpty()) {
       System.out.printf("Created %s (%s).%n", table, String.join(", ", columns));
@@ -43,10 +41,9 @@ record LoadReport(String label, String table) {
       case FileLoad.Repeated _ ->
           System.out.println(label + " was loaded before; nothing changed.");
       case FileLoad.InDoubt(String reason) -> {
-        System.err.printf(
-            "geoquilt: it is not known whether the load was committed (%s)%nRun it again with --label %s: it will be loaded exactly once.%n",
-            reason, label);
-        return IN_DOUBT;
+        return UnknownOutcome.report(
+            "it is not known whether the load was committed (" + reason + ")",
+            "Run it again with --label " + label + ": it will be loaded exactly once.");
       }
     }
     return 0;

@@ -1,5 +1,6 @@
 package org.geoquilt.cli;
 
+import org.geoquilt.client.UnknownOutcomeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -33,7 +34,8 @@ import picocli.CommandLine.Spec;
     exitCodeList = {
       "0:Every row was written.",
       "1:Failed; the --output file is as it was.",
-      "2:The command line is wrong."
+      "2:The command line is wrong.",
+      "3:The --output files may be old or new; run it again."
     },
     footer = "%nExample:%n  ./geoquilt query 'SELECT name, geom FROM reserves' -o reserves.parquet")
 final class QueryCommand implements Callable<Integer> {
@@ -73,6 +75,9 @@ final class QueryCommand implements Callable<Integer> {
     try (OutputPlace _ = place) {
       output = place == null ? null : place.path();
       return write();
+    } catch (UnknownOutcomeException e) {
+      return UnknownOutcome.report(
+          e.getMessage(), "Run it again before you use the output: that replaces every file.");
     }
   }
 

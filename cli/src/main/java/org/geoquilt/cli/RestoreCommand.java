@@ -1,5 +1,6 @@
 package org.geoquilt.cli;
 
+import org.geoquilt.client.CommitInDoubtException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,13 @@ import picocli.CommandLine.Parameters;
     description = {
       "Make a backup's tables, all or none, in a cluster of any size that has none of their names.",
       "Users that the cluster lacks are made too."
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Restored.",
+      "1:Failed, and no table was made.",
+      "2:The command line is wrong.",
+      "3:Not known whether it was restored; run it again."
     })
 final class RestoreCommand implements Callable<Integer> {
   @Parameters(
@@ -78,10 +86,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     if (check) {
-      Manifest manifest = Restore.check(backup);
-      manifest.withSnapshots().stream()
-          .flatMap(each -> each.definitions().stream())
-          .forEach(definition -> StatementParser.parse(definition.call()));
+      Manifest manifest = BackupCommand.CHECK.run(backup);
       System.out.printf("Verified %s.%n", BackupCommand.describe(manifest));
       return 0;
     }
@@ -93,6 +98,10 @@ final class RestoreCommand implements Callable<Integer> {
                       Optional.ofNullable(snapshot), tables == null ? List.of() : tables),
                   new LoadVerdicts(stored, lost));
       System.out.printf("Restored %s.%n", BackupCommand.describe(manifest));
+    } catch (CommitInDoubtException e) {
+      return UnknownOutcome.report(
+          "it is not known whether the restore was committed (" + e.getMessage() + ")",
+          "Run it again. If this one was committed, that changes nothing and says that a name already exists.");
     }
     return 0;
   }

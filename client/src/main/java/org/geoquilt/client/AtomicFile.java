@@ -19,6 +19,7 @@ public final class AtomicFile implements AutoCloseable {
   private final Path target;
   private final Path path;
   private boolean replaces;
+  private boolean isRenamed;
 
   public AtomicFile(Path target) throws IOException {
     if (Files.exists(target) && !Files.isRegularFile(target)) {
@@ -44,7 +45,8 @@ public final class AtomicFile implements AutoCloseable {
 
   /**
    * Publishes all, or throws and leaves what was there before. Until the last has its name, each
-   * predecessor is kept under a second one.
+   * predecessor is kept under a second one. If one cannot be put back, it throws an {@link
+   * UnknownOutcomeException}.
    */
   public static void publishAll(List<AtomicFile> files) throws IOException {
     for (AtomicFile file : files) {
@@ -52,29 +54,27 @@ public final class AtomicFile implements AutoCloseable {
         channel.force(true);
       }
     }
-    List<AtomicFile> renamed = new ArrayList<>();
     try {
       for (AtomicFile file : files) {
         file.keepPredecessor();
       }
       for (AtomicFile file : files) {
         Files.move(file.path, file.target, StandardCopyOption.ATOMIC_MOVE);
-        renamed.add(file);
+        file.isRenamed = true;
       }
       for (AtomicFile file : files) {
         syncName(file.target);
       }
     } catch (IOException failure) {
       List<Path> stuck =
-          renamed.stream().filter(file -> !file.putBack(failure)).map(file -> file.target).toList();
+          files.stream().filter(file -> file.isRenamed && !file.putBack(failure)).map(file -> file.target).toList();
       files.stream()
           .filter(file -> !stuck.contains(file.target))
           .forEach(AtomicFile::dropPredecessor);
       throw stuck.isEmpty()
           ? failure
-          : new IOException(
-              failure.getMessage() + "; these files are new, and could not be put back: " + stuck,
-              failure);
+          : new UnknownOutcomeException(
+              failure.getMessage() + "; these files are new, and could not be put back: " + stuck);
     }
     files.forEach(AtomicFile::dropPredecessor);
   }
@@ -124,6 +124,8 @@ public final class AtomicFile implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    Files.deleteIfExists(path);
+    if (!isRenamed) {
+      Files.deleteIfExists(path);
+    }
   }
 }

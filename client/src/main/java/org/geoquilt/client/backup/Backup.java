@@ -1,5 +1,9 @@
 package org.geoquilt.client.backup;
 
+import org.geoquilt.error.SqlException;
+import org.geoquilt.client.UnknownOutcomeException;
+import java.util.Collection;
+import java.io.ByteArrayInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
@@ -28,7 +32,8 @@ import org.postgresql.copy.CopyOut;
 
 /**
  * Writes one snapshot of every table to a folder, or only its changes since an earlier backup. A
- * large table has a file for each reader. Loads and queries go on meanwhile. It runs once.
+ * large table has a file for each reader. Loads and queries go on meanwhile. It runs once, and
+ * closes its readers.
  */
 public final class Backup {
   private static final int BUFFER_BYTES = 1 << 16;
@@ -37,6 +42,7 @@ public final class Backup {
   private final SnapshotReaders readers;
   private final BackupFolder folder;
   private final RowCounter progress;
+  private final BackupCheck check;
   private Optional<Increments> increments = Optional.empty();
   private int nextFile = 1;
 
@@ -45,17 +51,26 @@ public final class Backup {
     List<Manifest.Rows> of(String table) throws IOException, SQLException, InterruptedException;
   }
 
-  public Backup(SnapshotReaders readers, BackupFolder folder, RowCounter progress) {
+  public Backup(
+      SnapshotReaders readers, BackupFolder folder, RowCounter progress, BackupCheck check) {
     this.readers = readers;
     this.folder = folder;
     this.progress = progress;
+    this.check = check;
+  }
+
+  public Backup(SnapshotReaders readers, BackupFolder folder, RowCounter progress) {
+    this(readers, folder, progress, BackupCheck.WITHOUT_PARSER);
   }
 
   public Backup(SnapshotReaders readers, Path directory, RowCounter progress) {
     this(readers, BackupFolder.of(directory), progress);
   }
 
-  /** The folder must be new or empty. If this throws, it has no manifest. */
+  /**
+   * The folder must be new or empty. If this returns, the backup has passed its {@link
+   * BackupCheck}. After any exception but an {@link UnknownOutcomeException}, it has no manifest.
+   */
   public Manifest run() throws IOException, SQLException, InterruptedException {
     return run(true);
   }
@@ -88,31 +103,56 @@ public final class Backup {
     if (since.isPresent()) {
       increments = Increments.after(new BackupChain(since.get()), connection, snapshot, remarks);
     }
-    folder.create();
-    List<Manifest.Rows> tables = saveAll(definitions, this::saveChanges);
-    Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables) : Map.of();
+    Runnable release = folder.claim();
+    try {
+      List<Manifest.Rows> tables = saveAll(definitions, this::saveChanges);
+      Map<String, Manifest> snapshots = withSnapshots ? saveSnapshots(tables) : Map.of();
+      Manifest manifest =
+          new Manifest(
+              snapshot,
+              taken,
+              definitions,
+              tables,
+              labels,
+              audit,
+              dependencies,
+              List.of(),
+              snapshots,
+              lineage,
+              earlierFor(tables, snapshots.values()));
+      // The check may take long, and needs no snapshot.
+      readers.close();
+      publish(manifest.toBytes());
+      return manifest;
+    } finally {
+      release.run();
+    }
+  }
+
+  private Optional<Manifest.Earlier> earlierFor(
+      List<Manifest.Rows> tables, Collection<Manifest> snapshots) throws IOException {
     boolean inherits =
-        Stream.concat(
-                tables.stream(),
-                snapshots.values().stream().flatMap(each -> each.tables().stream()))
+        Stream.concat(tables.stream(), snapshots.stream().flatMap(each -> each.tables().stream()))
             .anyMatch(rows -> rows.kind() == Manifest.Rows.Kind.INHERITED);
-    Manifest manifest =
-        new Manifest(
-            snapshot,
-            taken,
-            definitions,
-            tables,
-            labels,
-            audit,
-            dependencies,
-            List.of(),
-            snapshots,
-            lineage,
-            inherits
-                ? Optional.of(increments.orElseThrow().earlier().seenFrom(folder))
-                : Optional.empty());
-    manifest.writeTo(folder);
-    return manifest;
+    return inherits
+        ? Optional.of(increments.orElseThrow().earlier().seenFrom(folder))
+        : Optional.empty();
+  }
+
+  /** The check reads the manifest from the very bytes that are then written. */
+  private void publish(byte[] manifest) throws IOException {
+    try {
+      check.run(
+          new BackupChain(
+              folder,
+              Manifest.parse(new ByteArrayInputStream(manifest), folder.addressOf(Manifest.FILE))));
+    } catch (IOException | SqlException e) {
+      throw new IOException(
+          "no backup was made, since it failed its check: "
+              + e.getMessage()
+              + (increments.isPresent() ? ". Make one without --since" : ""));
+    }
+    folder.write(Manifest.FILE, manifest);
   }
 
   /** A table that has not changed since a snapshot shares the files of the present. */
@@ -267,6 +307,9 @@ public final class Backup {
       }
       file.publish();
       return hashed.hash().toString();
+    } catch (UnknownOutcomeException e) {
+      // Without a manifest there is no backup, whatever became of this file.
+      throw new IOException("no backup was made, since " + e.getMessage());
     }
   }
 }

@@ -66,7 +66,12 @@ final class BackupChain {
 
   /** Reads all the manifests, and fails if one is missing or damaged. */
   BackupChain(BackupFolder folder) throws IOException {
-    newest = Manifest.read(folder);
+    this(folder, Manifest.read(folder));
+  }
+
+  /** The newest manifest need not be in its folder yet. */
+  BackupChain(BackupFolder folder, Manifest.Stored newest) throws IOException {
+    this.newest = newest;
     links.add(Link.of(folder, manifest()));
     Optional<Manifest.Earlier> next = manifest().earlier();
     while (next.isPresent()) {

@@ -1,5 +1,7 @@
 package org.geoquilt.client.backup;
 
+import org.geoquilt.client.source.S3Claim;
+import java.nio.file.FileAlreadyExistsException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.Closeable;
@@ -20,6 +22,9 @@ import org.geoquilt.data.format.LocalPaths;
 
 /** Where one backup's files are: in a directory, or under a prefix in a bucket. */
 public sealed interface BackupFolder {
+  /** The file whose exclusive creation keeps a second backup out. */
+  String CLAIM = "begun";
+
   /** A file that appears, whole and durable, if it is published after its stream was closed. */
   record NewFile(OutputStream stream, Closeable publishing, Closeable ending) implements Closeable {
     void publish() throws IOException {
@@ -61,8 +66,11 @@ public sealed interface BackupFolder {
   /** Returns an address that means the same in any working directory, and has no symbolic link. */
   String fullAddress() throws IOException;
 
-  /** Fails unless the folder is new or empty. */
-  void create() throws IOException;
+  /**
+   * Makes the folder this backup's alone, until the result is run. Fails unless it is new or empty,
+   * and for all but one of several backups that ask at once.
+   */
+  Runnable claim() throws IOException;
 
   /** Fails with {@link NoSuchFileException} if there is no such file. */
   InputStream read(String file) throws IOException;
@@ -88,13 +96,34 @@ public sealed interface BackupFolder {
       return directory.toRealPath().toString();
     }
 
+    /** Another backup may have come and gone before the claim, so the folder is listed again. */
     @Override
-    public void create() throws IOException {
-      try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
-        checkArgument(files.findAny().isEmpty(), "%s is not empty; give a new directory", this);
+    public Runnable claim() throws IOException {
+      String refusal = this + " is not empty; give a new directory";
+      Path claim = Files.createDirectories(directory).resolve(CLAIM);
+      checkArgument(isEmptyBesides(claim), refusal);
+      try {
+        Files.createFile(claim);
+      } catch (FileAlreadyExistsException _) {
+        throw new IllegalArgumentException(refusal);
       }
-      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-      AtomicFile.syncName(directory);
+      // A claim that stays does no harm to a finished backup.
+      Runnable release = claim.toFile()::delete;
+      try {
+        checkArgument(isEmptyBesides(claim), refusal);
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+        AtomicFile.syncName(directory);
+      } catch (IOException | IllegalArgumentException failure) {
+        release.run();
+        throw failure;
+      }
+      return release;
+    }
+
+    private boolean isEmptyBesides(Path own) throws IOException {
+      try (Stream<Path> files = Files.list(directory)) {
+        return files.allMatch(own::equals);
+      }
     }
 
     @Override
@@ -124,11 +153,12 @@ public sealed interface BackupFolder {
       return address.toString();
     }
 
-    /** An upload is not listed until it ends, so an empty object keeps a second backup out. */
+    /** The claim stays, since a backup need not have the right to delete. */
     @Override
-    public void create() throws IOException {
-      checkArgument(!s3.hasObjectsIn(address), "%s is not empty; give a new prefix", this);
-      write("begun", new byte[0]);
+    public Runnable claim() throws IOException {
+      checkArgument(
+          new S3Claim(s3, address, CLAIM).tryAcquire(), "%s is not empty; give a new prefix", this);
+      return () -> {};
     }
 
     @Override

@@ -56,7 +56,7 @@ record DefinitionRunner(Connection connection) {
     try {
       remarks.addAll(run(groups.stream().flatMap(List::stream).toList()));
     } catch (SQLException failure) {
-      if (!blamesDefinition(failure)
+      if (!blamesDefinition(failure.getSQLState(), failure.getMessage())
           || (groups.size() == 1 && !mayBeLeftOut(groups.getFirst().getFirst()))) {
         throw failure;
       }
@@ -80,15 +80,16 @@ record DefinitionRunner(Connection connection) {
     return remarks;
   }
 
-  private static boolean blamesDefinition(SQLException failure) {
-    return failure.getSQLState() != null
-        && SqlException.blamesStatement(failure.getSQLState())
-        && !failure.getSQLState().equals(SqlState.DUPLICATE_FUNCTION.code())
-        && !failure.getMessage().startsWith("ERROR: " + FORGED);
+  /** The state may be null, and the message may begin with its severity. */
+  static boolean blamesDefinition(String state, String message) {
+    return state != null
+        && SqlException.blamesStatement(state)
+        && !state.equals(SqlState.DUPLICATE_FUNCTION.code())
+        && !message.replaceFirst("^ERROR: ", "").startsWith(FORGED);
   }
 
   /** An object must not come back without its owner, its row security or a REVOKE from PUBLIC. */
-  private static boolean mayBeLeftOut(Manifest.Definition definition) {
+  static boolean mayBeLeftOut(Manifest.Definition definition) {
     String sql = definition.sql();
     return definition.isPolicy()
         || definition.kind().equals("function")

@@ -214,7 +214,15 @@ public record Manifest(
             .collect(Collectors.toSet());
     List<Rows> files = tables.stream().filter(file -> stored.contains(file.table)).toList();
     return new Manifest(
-        snapshot, taken, kept, files, List.of(), List.of(), dependencies, List.of(), Map.of());
+        snapshot, taken, kept, files, List.of(), List.of(), dependencies, gaps, Map.of());
+  }
+
+  List<Definition> ofKind(String kind) {
+    return definitions.stream().filter(each -> each.kind.equals(kind)).toList();
+  }
+
+  List<String> namesOf(String kind) {
+    return ofKind(kind).stream().map(Definition::name).toList();
   }
 
   /** This manifest, and then those of its named snapshots. */
@@ -227,13 +235,13 @@ public record Manifest(
   }
 
   public void writeTo(Path directory) throws IOException {
-    writeTo(BackupFolder.of(directory));
+    BackupFolder.of(directory).write(FILE, toBytes());
   }
 
-  void writeTo(BackupFolder folder) throws IOException {
+  byte[] toBytes() {
     JsonNode content = toJson();
     ObjectNode file = JSON.createObjectNode().put("format", FORMAT).put("sha256", digest(content));
-    folder.write(FILE, file.set("backup", content).toPrettyString().getBytes(UTF_8));
+    return file.set("backup", content).toPrettyString().getBytes(UTF_8);
   }
 
   private JsonNode toJson() {
@@ -345,8 +353,15 @@ public record Manifest(
   }
 
   static Stored read(BackupFolder folder) throws IOException {
-    String path = folder.addressOf(FILE);
     try (InputStream in = folder.read(FILE)) {
+      return parse(in, folder.addressOf(FILE));
+    } catch (NoSuchFileException _) {
+      throw new IOException(folder + " is not a finished backup: it has no " + FILE);
+    }
+  }
+
+  static Stored parse(InputStream in, String path) throws IOException {
+    try {
       JsonNode file = JSON.readTree(in);
       int format = file.path("format").asInt(FORMAT);
       if (format < 1 || format > FORMAT) {
@@ -360,8 +375,6 @@ public record Manifest(
         quoteNames(file.path("backup"));
       }
       return new Stored(of(file.get("backup")), text(file, "sha256"));
-    } catch (NoSuchFileException _) {
-      throw new IOException(folder + " is not a finished backup: it has no " + FILE);
     } catch (JacksonException e) {
       throw damaged(path);
     }

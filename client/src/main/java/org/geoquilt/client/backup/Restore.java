@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import org.geoquilt.client.CommitInDoubtException;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
@@ -61,16 +62,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
 
   /** Reads the whole chain as {@link #run} would, and fails where that would find it damaged. */
   public static Manifest check(BackupFolder folder) throws IOException {
-    BackupChain chain = new BackupChain(folder).verified();
-    Manifest manifest = consistent(chain.manifest(), folder);
-    Set<RowFiles> tables = new HashSet<>();
-    for (Manifest version : manifest.withSnapshots()) {
-      tables.addAll(filesOf(version, chain));
-    }
-    for (RowFiles table : tables) {
-      table.survey();
-    }
-    return manifest;
+    return BackupCheck.WITHOUT_PARSER.run(folder);
   }
 
   public Manifest run() throws IOException, SQLException {
@@ -81,7 +73,10 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     return run(selection, LoadVerdicts.NONE);
   }
 
-  /** Returns the manifest of what was restored. */
+  /**
+   * Returns the manifest of what was restored. After any exception but a {@link
+   * CommitInDoubtException}, no table has been made.
+   */
   public Manifest run(RestoreSelection selection, LoadVerdicts verdicts)
       throws IOException, SQLException {
     boolean isFull = selection.equals(RestoreSelection.EVERYTHING);
@@ -95,11 +90,10 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     BackupChain chain = new BackupChain(folder).verified();
     Manifest backup = selection.versionIn(chain.manifest());
     Manifest manifest =
-        consistent(
-            selection.from(
-                backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'")),
-            folder);
-    List<RowFiles> saved = filesOf(manifest, chain);
+        selection.from(
+            backup, present("kind IN ('sequence', 'function')"), present("kind = 'schema'"));
+    BackupCheck.requireConsistent(manifest, folder);
+    List<RowFiles> saved = BackupCheck.filesOf(manifest, chain);
     OwnerlessBackup.of(backup).setSearchPath(connection);
     List<Manifest.Definition> before = Manifest.Definition.readAll(connection);
     RestoredBindings bindings = new RestoredBindings(before, backup);
@@ -146,6 +140,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     List<String> said = defineAndFill(relations, tables, sequenceNames);
     if (selection.snapshot().isPresent()) {
       UnusedSequences.movePastRows(connection, Lists.transform(tables, RowFiles::table));
+      said.addAll(WithheldRights.remarks(manifest, chain.manifest()));
     }
     said.addAll(defineRights(manifest, relations, ofSchemas.restored()));
     said.addAll(ofSchemas.remarks());
@@ -161,7 +156,13 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     said.addAll(ofRoles);
     said.addAll(ofSystems);
     said.addAll(DefinitionRunner.messages(connection.getWarnings()));
-    connection.commit();
+    try {
+      CommitInDoubtException.commit(connection);
+    } catch (CommitInDoubtException doubt) {
+      // If it has committed, no second run gets as far as these.
+      said.forEach(remarks);
+      throw doubt;
+    }
     said.forEach(remarks);
     return manifest;
   }
@@ -250,7 +251,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
                     .filter(each -> made.contains(each.name())))
             .toList();
     List<String> remarks = new DefinitionRunner(connection).runSkippingInvalid(rights);
-    for (Manifest.Definition each : ofKind(manifest, "broken policy")) {
+    for (Manifest.Definition each : manifest.ofKind("broken policy")) {
       remarks.add("A policy that read a dropped table lets no row pass: " + each.sql());
     }
     return remarks;
@@ -267,40 +268,9 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
         .toList();
   }
 
-  /** Rows, counters, indexes and comments must not go to a table that the cluster has already. */
-  private static Manifest consistent(Manifest manifest, BackupFolder folder) throws IOException {
-    List<String> changed = new ArrayList<>(namesOf(manifest, "counter"));
-    changed.addAll(namesOf(manifest, "index"));
-    Set<String> relations = new HashSet<>(namesOf(manifest, "table"));
-    relations.addAll(namesOf(manifest, "view"));
-    manifest.tables().forEach(rows -> changed.add(rows.table()));
-    if (!Set.copyOf(namesOf(manifest, "table")).containsAll(changed)
-        || !relations.containsAll(namesOf(manifest, "comment"))) {
-      throw Manifest.damaged(folder.addressOf(Manifest.FILE));
-    }
-    return manifest;
-  }
-
-  private static List<Manifest.Definition> ofKind(Manifest manifest, String kind) {
-    return manifest.definitions().stream().filter(each -> each.kind().equals(kind)).toList();
-  }
-
-  private static List<String> namesOf(Manifest manifest, String kind) {
-    return ofKind(manifest, kind).stream().map(Manifest.Definition::name).toList();
-  }
-
   private static Set<String> stagingTables(Manifest manifest) {
     return BulkLoad.stagingTablesAmong(
-        namesOf(manifest, "table"), manifest.labels().stream().map(SavedLabel::label).toList());
-  }
-
-  private static List<RowFiles> filesOf(Manifest manifest, BackupChain chain) throws IOException {
-    List<RowFiles> tables = new ArrayList<>();
-    for (var table :
-        Multimaps.asMap(Multimaps.index(manifest.tables(), Manifest.Rows::table)).entrySet()) {
-      tables.add(new RowFiles(table.getKey(), chain.filesOf(table.getValue())));
-    }
-    return tables;
+        manifest.namesOf("table"), manifest.labels().stream().map(SavedLabel::label).toList());
   }
 
   /**

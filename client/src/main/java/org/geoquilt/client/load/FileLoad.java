@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import org.geoquilt.client.CommitInDoubtException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -307,14 +308,10 @@ public record FileLoad(
 
   private static Outcome commit(Connection connection, Outcome outcome) throws SQLException {
     try {
-      connection.commit();
+      CommitInDoubtException.commit(connection);
       return outcome;
-    } catch (SQLException e) {
-      // A lost connection, a gateway that stops, or PostgreSQL's "completion unknown".
-      if (Objects.toString(e.getSQLState(), "").matches("08...|57P0.|40003")) {
-        return new InDoubt(e.getMessage());
-      }
-      throw e;
+    } catch (CommitInDoubtException e) {
+      return new InDoubt(e.getMessage());
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.client.source;
 
+import com.google.common.collect.Maps;
+import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.Closeable;
@@ -49,11 +51,11 @@ public final class OutputPlace implements Closeable {
     return path;
   }
 
-  /** Uploads what has been written, if it is meant for a bucket. */
+  /** Uploads what has been written, if it is meant for a bucket; see {@link S3Objects#writeAll}. */
   public void publish() throws IOException {
     if (object.isPresent()) {
       try (Stream<Path> files = Files.list(path().getParent())) {
-        s3.writeAll(files.collect(Collectors.toMap(file -> file, this::addressOf)));
+        s3.writeAll(new TreeMap<>(Maps.toMap(files.iterator(), this::addressOf)));
       }
     }
   }

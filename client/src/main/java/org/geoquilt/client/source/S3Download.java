@@ -84,10 +84,7 @@ final class S3Download implements Closeable {
   }
 
   private boolean hasObjects(String bucket, String folder) {
-    return !client
-        .listObjectsV2(request -> request.bucket(bucket).prefix(folder).maxKeys(1))
-        .contents()
-        .isEmpty();
+    return S3Listing.of(client, bucket, folder, null).findAny().isPresent();
   }
 
   private Optional<S3Object> head(String bucket, String key) {
@@ -139,27 +136,10 @@ final class S3Download implements Closeable {
     }
   }
 
-  /** With a delimiter, the objects of deeper folders are not listed. */
   private List<S3Object> list(String bucket, String prefix, String delimiter) {
-    List<S3Object> objects = new ArrayList<>();
-    String address = SCHEME + bucket + "/" + prefix;
-    Set<String> tokens = new HashSet<>();
-    for (var page :
-        client.listObjectsV2Paginator(
-            request -> request.bucket(bucket).prefix(prefix).delimiter(delimiter))) {
-      // The paginator takes any reply without a token for the last page, even an empty one.
-      String token = page.nextContinuationToken();
-      checkArgument(
-          page.isTruncated() != null,
-          "%s: the server's reply is no listing; try again, or check AWS_ENDPOINT_URL",
-          address);
-      checkArgument(
-          Strings.isNullOrEmpty(token) ? !page.isTruncated() : tokens.add(token),
-          "%s: the server cut its listing short, and cannot continue it; copy the objects to a folder, and load that",
-          address);
-      page.contents().stream().filter(object -> !object.key().endsWith("/")).forEach(objects::add);
-    }
-    return objects;
+    return S3Listing.of(client, bucket, prefix, delimiter)
+        .filter(object -> !object.key().endsWith("/"))
+        .toList();
   }
 
   private List<SourceFile> download(String bucket, List<S3Object> objects) throws IOException {

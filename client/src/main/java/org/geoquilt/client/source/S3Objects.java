@@ -1,5 +1,11 @@
 package org.geoquilt.client.source;
 
+import software.amazon.awssdk.http.HttpStatusFamily;
+import org.geoquilt.client.UnknownOutcomeException;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.SortedMap;
+import java.util.Objects;
 import com.google.common.base.Suppliers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -35,6 +41,8 @@ public final class S3Objects {
 
   private static final Duration LONGEST_ATTEMPT = Duration.ofMinutes(10);
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Pattern CONTENT_RANGE =
+      Pattern.compile("bytes (?<first>\\d+)-\\d+/(?<length>\\d+|\\*)");
 
   private final Supplier<S3Settings> settings;
   private final Supplier<S3Client> client;
@@ -58,29 +66,28 @@ public final class S3Objects {
         .build();
   }
 
+  /** The server has turned down the only attempt of a request, which so has had no effect. */
+  static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String message) {
+      super(message);
+    }
+  }
+
   <T> T ask(S3Address address, Function<S3Client, T> request) throws IOException {
     try {
       return request.apply(client.get());
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(address.toString());
     } catch (SdkException e) {
-      throw new IOException(address + ": " + e.getMessage() + settings.get().hint());
+      String message = address + ": " + e.getMessage() + settings.get().hint();
+      boolean isRefused =
+          e instanceof S3Exception reply
+              && HttpStatusFamily.of(reply.statusCode()) == HttpStatusFamily.CLIENT_ERROR
+              && Objects.equals(reply.numAttempts(), 1);
+      throw isRefused ? new RefusedException(message) : new IOException(message);
     }
-  }
-
-  /** Whether any object lies under the address. */
-  public boolean hasObjectsIn(S3Address folder) throws IOException {
-    var page =
-        ask(
-            folder,
-            s3 ->
-                s3.listObjectsV2(
-                    request -> request.bucket(folder.bucket()).prefix(folder.prefix()).maxKeys(2)));
-    if (page.isTruncated() == null) {
-      throw new IOException(folder + ": the server's reply is no listing; check AWS_ENDPOINT_URL");
-    }
-    // Some programs mark a folder with an empty object.
-    return page.contents().stream().anyMatch(object -> !object.key().equals(folder.prefix()));
   }
 
   /** Fails with {@link NoSuchFileException} if there is no such object. */
@@ -92,22 +99,36 @@ public final class S3Objects {
     return new S3Upload(this, object);
   }
 
-  /** Sends all the files before any appears, so that a failure nearly always leaves none. */
-  public void writeAll(Map<Path, S3Address> files) throws IOException {
+  /**
+   * Sends all the files before any appears, so that a failure nearly always leaves none. A store
+   * cannot replace several objects in one step, nor undo a replacement while it fails. So a failure
+   * after the first has appeared is an {@link UnknownOutcomeException}.
+   */
+  public void writeAll(SortedMap<Path, S3Address> files) throws IOException {
     List<S3Upload> uploads = new ArrayList<>();
+    int published = 0;
     try {
       for (Map.Entry<Path, S3Address> file : files.entrySet()) {
         uploads.add(write(file.getValue()));
         Files.copy(file.getKey(), uploads.getLast());
         uploads.getLast().sendRest();
       }
-      for (S3Upload upload : uploads) {
-        upload.publish();
+      for (; published < uploads.size(); published++) {
+        uploads.get(published).publish();
       }
+    } catch (IOException failure) {
+      throw published == 0
+          ? failure
+          : new UnknownOutcomeException(
+              "only the first %d of the %d files are known to be new, so they may mix two results: %s"
+                  .formatted(published, uploads.size(), failure.getMessage()));
     } finally {
-      uploads.forEach(S3Upload::abortUnlessPublished);
+      // Each attempt to reach a store that is down takes seconds, so one failure ends the rest.
+      boolean _ = uploads.stream().allMatch(S3Upload::abortUnlessPublished);
     }
   }
+
+  private record Piece(byte[] bytes, boolean isLast) {}
 
   /** No connection stays open while the reader is busy, so none can time out. */
   private final class Download extends InputStream {
@@ -122,24 +143,39 @@ public final class S3Objects {
     }
 
     private void fetchNext() throws IOException {
-      byte[] bytes = ask(object, this::nextPiece);
-      piece = new ByteArrayInputStream(bytes);
-      fetched += bytes.length;
-      isLast = bytes.length != PIECE_BYTES;
+      Piece next = ask(object, this::nextPiece);
+      piece = new ByteArrayInputStream(next.bytes);
+      fetched += next.bytes.length;
+      isLast = next.isLast;
     }
 
-    private byte[] nextPiece(S3Client s3) {
+    private Piece nextPiece(S3Client s3) {
       String range = "bytes=%d-%d".formatted(fetched, fetched + PIECE_BYTES - 1);
       try {
         return s3.getObject(
             request -> request.bucket(object.bucket()).key(object.key()).range(range),
-            Download::whole);
+            (response, body) -> placed(whole(response, body), response.contentRange()));
       } catch (S3Exception e) {
         if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
           throw e;
         }
-        return new byte[0];
+        return new Piece(new byte[0], true);
       }
+    }
+
+    /**
+     * A server may send less than it was asked for, so only the reply's own range tells where the
+     * object ends. A reply without one is the whole object.
+     */
+    private Piece placed(byte[] bytes, String range) {
+      if (range == null && fetched == 0) {
+        return new Piece(bytes, true);
+      }
+      Matcher given = CONTENT_RANGE.matcher(String.valueOf(range));
+      if (!given.matches() || !given.group("first").equals("" + fetched) || bytes.length == 0) {
+        throw RetryableException.create("the server sent another range than it was asked for");
+      }
+      return new Piece(bytes, given.group("length").equals("" + (fetched + bytes.length)));
     }
 
     private static byte[] whole(GetObjectResponse response, AbortableInputStream body) {

@@ -1,5 +1,10 @@
 package org.geoquilt.client.source;
 
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import org.geoquilt.client.UnknownOutcomeException;
+import java.nio.file.NoSuchFileException;
+import java.util.UUID;
+import java.util.Map;
 import com.google.common.hash.Hashing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,9 +20,13 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
  * stream does nothing. For one thread.
  */
 public final class S3Upload extends OutputStream {
-  /** S3 takes 10,000 parts. Doubling their size after so many makes room for 1.4 TiB. */
+  /** S3 takes 10,000 parts. Doubling their size after so many makes room for 1.21 TiB. */
   private static final int PARTS_OF_ONE_SIZE = 1500;
 
+  /** The key of the metadata by which an upload knows its own object. */
+  private static final String MARK = "geoquilt-upload";
+
+  private final Map<String, String> metadata = Map.of(MARK, UUID.randomUUID().toString());
   private final S3Objects objects;
   private final S3Address address;
   private final List<CompletedPart> parts = new ArrayList<>();
@@ -58,7 +67,7 @@ public final class S3Upload extends OutputStream {
                   address,
                   s3 ->
                       s3.createMultipartUpload(
-                          request -> request.bucket(address.bucket()).key(address.key())))
+                          request -> request.bucket(address.bucket()).key(address.key()).metadata(metadata)))
               .uploadId();
       requireConfirmed(id);
     } else if (unsent.size() == 0) {
@@ -98,25 +107,64 @@ public final class S3Upload extends OutputStream {
     }
   }
 
+  /**
+   * Makes the object appear. It is as it was after any exception but an {@link
+   * UnknownOutcomeException}.
+   */
   public void publish() throws IOException {
-    requireConfirmed(id == null ? putWhole(unsent.toByteArray()) : complete());
+    if (id != null) {
+      sendRest();
+    }
+    try {
+      requireConfirmed(id == null ? putWhole(unsent.toByteArray()) : complete());
+    } catch (S3Objects.RefusedException refusal) {
+      throw refusal;
+    } catch (IOException failure) {
+      requirePublishedDespite(failure);
+    }
     id = null;
   }
 
+  /**
+   * A request whose reply was lost may have taken effect, or may yet. Only an upload that has been
+   * aborted cannot appear later, so that is tried before the object is looked at.
+   */
+  private void requirePublishedDespite(IOException failure) throws IOException {
+    boolean isWithdrawn = id != null && abortUnlessPublished();
+    id = null;
+    try {
+      var stored =
+          objects.ask(
+              address,
+              s3 -> s3.headObject(request -> request.bucket(address.bucket()).key(address.key())));
+      if (stored.metadata().containsValue(metadata.get(MARK))) {
+        return;
+      }
+    } catch (NoSuchFileException _) {
+      // That is an answer too.
+    } catch (IOException _) {
+      isWithdrawn = false;
+    }
+    throw isWithdrawn
+        ? failure
+        : new UnknownOutcomeException(
+            "it is not known whether %s was written (%s)".formatted(address, failure.getMessage()));
+  }
+
+  static PutObjectRequest putting(S3Address object, byte[] bytes) {
+    return PutObjectRequest.builder()
+        .bucket(object.bucket())
+        .key(object.key())
+        .contentMD5(md5(bytes))
+        .build();
+  }
+
   private String putWhole(byte[] bytes) throws IOException {
-    return objects
-        .ask(
-            address,
-            s3 ->
-                s3.putObject(
-                    request ->
-                        request.bucket(address.bucket()).key(address.key()).contentMD5(md5(bytes)),
-                    RequestBody.fromBytes(bytes)))
-        .eTag();
+    PutObjectRequest request = putting(address, bytes).toBuilder().metadata(metadata).build();
+    return objects.ask(address, s3 -> s3.putObject(request, RequestBody.fromBytes(bytes))).eTag();
   }
 
   private String complete() throws IOException {
-    sendRest();
     return objects
         .ask(
             address,
@@ -131,10 +179,10 @@ public final class S3Upload extends OutputStream {
         .eTag();
   }
 
-  /** Frees the parts. If the server cannot be reached, they stay until the bucket expires them. */
-  public void abortUnlessPublished() {
+  /** Frees the parts. If it returns false, they may stay until the bucket expires them. */
+  public boolean abortUnlessPublished() {
     if (id == null) {
-      return;
+      return true;
     }
     try {
       objects.ask(
@@ -142,8 +190,10 @@ public final class S3Upload extends OutputStream {
           s3 ->
               s3.abortMultipartUpload(
                   request -> request.bucket(address.bucket()).key(address.key()).uploadId(id)));
+      return true;
     } catch (IOException _) {
       // The failure that led here is the one to report.
+      return false;
     }
   }
 }
