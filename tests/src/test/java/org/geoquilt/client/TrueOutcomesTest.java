@@ -278,7 +278,8 @@ class TrueOutcomesTest extends RestoreFixture {
   void testRestoredSnapshotNamesTheRightsThatItLacks() throws Exception {
     sql.run(
         """
-        CREATE TABLE gone AS SELECT 1; GRANT SELECT ON nests, gone TO PUBLIC;
+        CREATE TABLE gone AS SELECT 1; CREATE TABLE bare AS SELECT 1; CREATE TABLE unasked AS SELECT 1;
+        GRANT SELECT ON gone, unasked TO PUBLIC;
         CREATE POLICY low ON nests USING (id < 5)""");
     sql.run("CALL system.create_snapshot('spring')");
     try {
@@ -291,12 +292,11 @@ class TrueOutcomesTest extends RestoreFixture {
     List<String> remarks = new ArrayList<>();
     try (Connection connection = cluster.connect()) {
       new Restore(connection, backup, remarks::add)
-          .run(new RestoreSelection(Optional.of("spring"), List.of("nests", "gone")));
+          .run(new RestoreSelection(Optional.of("spring"), List.of("nests", "gone", "bare")));
     }
     assertThat(remarks)
-        .satisfiesExactly(
-            policy -> assertThat(policy).contains("Left out", "CREATE POLICY \"low\""),
-            grant -> assertThat(grant).contains("Left out", "GRANT SELECT", "nests"),
-            dropped -> assertThat(dropped).contains("grants and policies").endsWith("gone"));
+        .allMatch(remark -> remark.contains("lacks grants or policies"))
+        .map(remark -> remark.replaceFirst(".*: ", ""))
+        .containsExactlyInAnyOrder("nests", "gone");
   }
 }

@@ -32,8 +32,7 @@ import org.postgresql.copy.CopyOut;
 
 /**
  * Writes one snapshot of every table to a folder, or only its changes since an earlier backup. A
- * large table has a file for each reader. Loads and queries go on meanwhile. It runs once, and
- * closes its readers.
+ * large table has a file for each reader. Loads and queries go on meanwhile. It runs once.
  */
 public final class Backup {
   private static final int BUFFER_BYTES = 1 << 16;
@@ -120,8 +119,6 @@ public final class Backup {
               snapshots,
               lineage,
               earlierFor(tables, snapshots.values()));
-      // The check may take long, and needs no snapshot.
-      readers.close();
       publish(manifest.toBytes());
       return manifest;
     } finally {
@@ -169,6 +166,7 @@ public final class Backup {
         TextResults.rows(
             readers.first(), "SELECT name, version, created_at FROM system.snapshots")) {
       String name = named.getFirst();
+      List<String> withheld = WithheldRights.gapsOf(readers.first(), name);
       readers.readAsOf(name);
       List<Manifest.Definition> definitions = definitions();
       long version = Long.parseLong(named.get(1));
@@ -188,7 +186,10 @@ public final class Backup {
               List.of(),
               List.of(),
               dependencies(),
-              gaps.stream().filter(gap -> gap.getFirst().equals(name)).map(List::getLast).toList(),
+              Stream.concat(
+                      gaps.stream().filter(gap -> gap.getFirst().equals(name)).map(List::getLast),
+                      withheld.stream())
+                  .toList(),
               Map.of()));
     }
     return snapshots;

@@ -140,7 +140,6 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     List<String> said = defineAndFill(relations, tables, sequenceNames);
     if (selection.snapshot().isPresent()) {
       UnusedSequences.movePastRows(connection, Lists.transform(tables, RowFiles::table));
-      said.addAll(WithheldRights.remarks(manifest, chain.manifest()));
     }
     said.addAll(defineRights(manifest, relations, ofSchemas.restored()));
     said.addAll(ofSchemas.remarks());
@@ -150,7 +149,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     if (isFull) {
       said.addAll(LaterLoads.decide(connection, manifest.labels(), verdicts).apply(connection));
     }
-    manifest.gaps().forEach(gap -> said.add("Warning: this snapshot " + gap));
+    WithheldRights.gapsThatConcern(manifest).forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     said.addAll(ofRoles);

@@ -1,46 +1,38 @@
 package org.geoquilt.client.backup;
 
-import java.util.ArrayList;
+import org.geoquilt.data.format.Quoting;
+import org.geoquilt.client.TextResults;
+import java.sql.SQLException;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Tells what a named snapshot's relations come back without. A snapshot is saved with only the
- * grants and policies that held both then and at the backup, and with none if the rights changed in
- * between; see journal/bugs/restored-snapshot-lacks-its-rights.md.
+ * The gaps of a named snapshot that say which tables are saved without grants or policies that they
+ * had. See journal/bugs/restored-snapshot-lacks-its-rights.md.
  */
 final class WithheldRights {
+  private static final String GAP =
+      "lacks grants or policies of a table that was dropped later, or whose rights or roles changed: ";
+
   private WithheldRights() {}
 
-  /** Compares what is restored of a snapshot with the backup's own version. */
-  static List<String> remarks(Manifest restored, Manifest backup) {
-    Set<String> relations = relationsOf(restored);
-    Set<Manifest.Definition> kept = Set.copyOf(restored.definitions());
-    List<String> remarks = new ArrayList<>();
-    backup.definitions().stream()
-        .filter(each -> relations.contains(each.name()) && isRight(each) && !kept.contains(each))
-        .map(each -> "Left out, as the rights have changed since the snapshot: " + each.sql())
-        .forEach(remarks::add);
-    Set<String> later = relationsOf(backup);
-    List<String> gone = relations.stream().filter(name -> !later.contains(name)).sorted().toList();
-    if (!gone.isEmpty()) {
-      remarks.add(
-          "Warning: these were dropped or renamed before the backup, and may lack grants and policies that they had: "
-              + String.join(", ", gone));
-    }
-    return remarks;
+  /** Returns none for a cluster of release 0.5, which does not tell. */
+  static List<String> gapsOf(Connection connection, String snapshot) throws SQLException {
+    String column = "SELECT 1 FROM pg_attribute WHERE attname = 'withheld_rights' AND attrelid = 'system.snapshots'::regclass";
+    String tables = "SELECT unnest(withheld_rights) FROM system.snapshots WHERE name = " + Quoting.literal(snapshot);
+    return TextResults.values(connection, column).isEmpty()
+        ? List.of()
+        : TextResults.values(connection, tables).stream().map(table -> GAP + table).toList();
   }
 
-  private static boolean isRight(Manifest.Definition definition) {
-    return definition.isPolicy()
-        || (definition.kind().equals("rights") && !definition.sql().startsWith("ALTER "));
-  }
-
-  private static Set<String> relationsOf(Manifest manifest) {
-    return manifest.definitions().stream()
-        .filter(each -> RestoreSelection.RELATIONS.contains(each.kind()))
-        .map(Manifest.Definition::name)
-        .collect(Collectors.toSet());
+  /** Returns the manifest's gaps, without those about tables that it does not have. */
+  static List<String> gapsThatConcern(Manifest restored) {
+    Set<String> own =
+        restored.definitions().stream().map(each -> GAP + each.name()).collect(Collectors.toSet());
+    return restored.gaps().stream()
+        .filter(gap -> !gap.startsWith(GAP) || own.contains(gap))
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.Protection;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.google.common.hash.Hashing;
@@ -31,7 +32,7 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
         new SystemView(
             "system",
             "snapshots",
-            "name text, version int8, created_at timestamptz, unchanged_tables _text, gaps _text",
+            "name text, version int8, created_at timestamptz, unchanged_tables _text, gaps _text, withheld_rights _text",
             this::snapshots),
         new SystemView("system", "lineages", "id text, last_version int8", this::lineages));
   }
@@ -85,8 +86,31 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
                   named.version(),
                   AuditView.micros(named.createdAt()),
                   unchangedTables(past),
-                  past.gaps());
+                  past.gaps(),
+ withheldRights(past));
             });
+  }
+
+  /** Returns the definitions of a named snapshot as a backup saves them. */
+  public static Snapshot definitionsForDump(PastSnapshot past, Catalog catalog) {
+    return past.definitionsForDump(
+        catalog.users().known().users().stream()
+            .allMatch(user -> user.isUnchangedSince(past.version())));
+  }
+
+  /** Returns the tables and views that a backup saves without some grant or policy that they had. */
+  private List<String> withheldRights(PastSnapshot past) {
+    Namespace saved = definitionsForDump(past, catalog).namespace();
+    return saved.tables().stream()
+        .filter(table -> PastSnapshot.isPast(table.id()))
+        .filter(
+            table -> {
+              Protection then = past.asItWas(table.oid()).protection();
+              return !table.protection().grants().containsAll(then.grants())
+                  || !table.protection().policies().containsAll(then.policies());
+            })
+        .map(table -> SchemaDump.dumpedName(table, saved).listed())
+        .toList();
   }
 
   /**
