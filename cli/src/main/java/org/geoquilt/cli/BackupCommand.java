@@ -1,17 +1,17 @@
 package org.geoquilt.cli;
 
-import org.geoquilt.sql.parser.StatementParser;
-import org.geoquilt.client.backup.BackupCheck;
-import org.geoquilt.client.UnknownOutcomeException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.client.SnapshotReaders;
+import org.geoquilt.client.UnknownOutcomeException;
 import org.geoquilt.client.backup.Backup;
+import org.geoquilt.client.backup.BackupCheck;
 import org.geoquilt.client.backup.BackupFolder;
 import org.geoquilt.client.backup.Manifest;
+import org.geoquilt.sql.parser.StatementParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

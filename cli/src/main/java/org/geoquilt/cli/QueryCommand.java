@@ -1,6 +1,5 @@
 package org.geoquilt.cli;
 
-import org.geoquilt.client.UnknownOutcomeException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -13,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import org.geoquilt.client.UnknownOutcomeException;
 import org.geoquilt.client.export.Export;
 import org.geoquilt.client.export.ExportFormat;
 import org.geoquilt.client.source.OutputPlace;

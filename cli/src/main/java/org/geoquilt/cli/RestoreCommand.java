@@ -1,6 +1,5 @@
 package org.geoquilt.cli;
 
-import org.geoquilt.client.CommitInDoubtException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.geoquilt.client.CommitInDoubtException;
 import org.geoquilt.client.backup.BackupFolder;
 import org.geoquilt.client.backup.LoadVerdicts;
 import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
 import org.geoquilt.client.backup.RestoreSelection;
-import org.geoquilt.sql.parser.StatementParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

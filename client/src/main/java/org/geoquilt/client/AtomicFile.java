@@ -7,7 +7,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -67,7 +66,10 @@ public final class AtomicFile implements AutoCloseable {
       }
     } catch (IOException failure) {
       List<Path> stuck =
-          files.stream().filter(file -> file.isRenamed && !file.putBack(failure)).map(file -> file.target).toList();
+          files.stream()
+              .filter(file -> file.isRenamed && !file.putBack(failure))
+              .map(file -> file.target)
+              .toList();
       files.stream()
           .filter(file -> !stuck.contains(file.target))
           .forEach(AtomicFile::dropPredecessor);

@@ -73,7 +73,8 @@ class ParquetPositionsTest extends FileCases {
       int[] kinds = random.ints(random.nextInt(2, 7), 0, KINDS.size()).toArray();
       StringBuilder fields = new StringBuilder();
       for (int field = 0; field < kinds.length; field++) {
-        fields.append(KINDS.get(kinds[field]).formatted((random.nextInt(4) > 0 ? "a" : "b") + field));
+        fields.append(
+            KINDS.get(kinds[field]).formatted((random.nextInt(4) > 0 ? "a" : "b") + field));
       }
       MessageType schema = schemaOf(fields.toString());
       List<String> expected = new ArrayList<>();
@@ -105,7 +106,10 @@ class ParquetPositionsTest extends FileCases {
       out.write(new SimpleGroup(schema).append("lon0", 5.0).append("lat", 6.0).append("lon1", "E"));
     }
     RandomParquet.removeDigitsFromNames(path());
-    assertThat(loaded(null, within("4,4,7,7"), "*", path())).singleElement().asString().startsWith("E|");
+    assertThat(loaded(null, within("4,4,7,7"), "*", path()))
+        .singleElement()
+        .asString()
+        .startsWith("E|");
   }
 
   @Test
@@ -122,7 +126,8 @@ class ParquetPositionsTest extends FileCases {
   }
 
   private static Binary wkb(String text) {
-    return Binary.fromConstantByteArray(Ewkb.write((Geometry) TextFormat.parse(Type.GEOMETRY, text)));
+    return Binary.fromConstantByteArray(
+        Ewkb.write((Geometry) TextFormat.parse(Type.GEOMETRY, text)));
   }
 
   /** Each row has two points. Its covering runs east from the first, so it wraps now and then. */
@@ -162,12 +167,16 @@ class ParquetPositionsTest extends FileCases {
       writePairs(wests, easts, random.nextBoolean());
       int from = random.nextBoolean() ? random.nextInt(150, 172) : random.nextInt(-180, -160);
 
-      assertThat(loaded("id int, geom geometry", within(from + ",0," + (from + 9) + ",2"), "id", path()))
+      assertThat(
+              loaded(
+                  "id int, geom geometry", within(from + ",0," + (from + 9) + ",2"), "id", path()))
           .as("seed " + seed)
           .containsExactlyElementsOf(
               IntStream.range(0, wests.length)
                   .filter(
-                      id -> IntStream.of(wests[id], easts[id]).anyMatch(x -> x >= from && x <= from + 9))
+                      id ->
+                          IntStream.of(wests[id], easts[id])
+                              .anyMatch(x -> x >= from && x <= from + 9))
                   .mapToObj(Integer::toString)
                   .toList());
     }

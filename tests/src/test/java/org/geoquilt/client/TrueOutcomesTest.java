@@ -94,7 +94,8 @@ class TrueOutcomesTest extends RestoreFixture {
   /** Both find the prefix empty, since neither's first write is served before the other's comes. */
   @ParameterizedTest
   @EnumSource
-  void testAtMostOneOfTwoBackupsGetsAPrefix(UnreliableStore.Conditions conditions) throws Exception {
+  void testAtMostOneOfTwoBackupsGetsAPrefix(UnreliableStore.Conditions conditions)
+      throws Exception {
     store.conditions = conditions;
     CyclicBarrier meeting = new CyclicBarrier(2);
     AtomicInteger writes = new AtomicInteger();

@@ -1,13 +1,10 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.error.SqlException;
-import org.geoquilt.client.UnknownOutcomeException;
-import java.util.Collection;
-import java.io.ByteArrayInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -15,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,8 +23,10 @@ import java.util.stream.Stream;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.SnapshotReaders;
 import org.geoquilt.client.TextResults;
+import org.geoquilt.client.UnknownOutcomeException;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.columns.ColumnBlock;
+import org.geoquilt.error.SqlException;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 

@@ -1,13 +1,12 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.client.source.S3Claim;
-import java.nio.file.FileAlreadyExistsException;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.geoquilt.client.AtomicFile;
 import org.geoquilt.client.source.S3Address;
+import org.geoquilt.client.source.S3Claim;
 import org.geoquilt.client.source.S3Objects;
 import org.geoquilt.client.source.S3Upload;
 import org.geoquilt.data.format.LocalPaths;

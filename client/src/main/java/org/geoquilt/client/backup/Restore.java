@@ -1,8 +1,6 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.client.CommitInDoubtException;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.client.CommitInDoubtException;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.client.load.BulkLoad;
 
@@ -149,7 +148,8 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
     if (isFull) {
       said.addAll(LaterLoads.decide(connection, manifest.labels(), verdicts).apply(connection));
     }
-    WithheldRights.gapsThatConcern(manifest).forEach(gap -> said.add("Warning: this snapshot " + gap));
+    WithheldRights.gapsThatConcern(manifest)
+        .forEach(gap -> said.add("Warning: this snapshot " + gap));
     staging.forEach(
         name -> said.add("Left out, as it held the rows of an unfinished load: " + name));
     said.addAll(ofRoles);

@@ -1,12 +1,12 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.data.format.Quoting;
-import org.geoquilt.client.TextResults;
-import java.sql.SQLException;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.geoquilt.client.TextResults;
+import org.geoquilt.data.format.Quoting;
 
 /**
  * The gaps of a named snapshot that say which tables are saved without grants or policies that they
@@ -20,8 +20,11 @@ final class WithheldRights {
 
   /** Returns none for a cluster of release 0.5, which does not tell. */
   static List<String> gapsOf(Connection connection, String snapshot) throws SQLException {
-    String column = "SELECT 1 FROM pg_attribute WHERE attname = 'withheld_rights' AND attrelid = 'system.snapshots'::regclass";
-    String tables = "SELECT unnest(withheld_rights) FROM system.snapshots WHERE name = " + Quoting.literal(snapshot);
+    String column =
+        "SELECT 1 FROM pg_attribute WHERE attname = 'withheld_rights' AND attrelid = 'system.snapshots'::regclass";
+    String tables =
+        "SELECT unnest(withheld_rights) FROM system.snapshots WHERE name = "
+            + Quoting.literal(snapshot);
     return TextResults.values(connection, column).isEmpty()
         ? List.of()
         : TextResults.values(connection, tables).stream().map(table -> GAP + table).toList();

@@ -1,17 +1,16 @@
 package org.geoquilt.client.load;
 
-import org.geoquilt.client.CommitInDoubtException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.geoquilt.client.ClusterSystems;
+import org.geoquilt.client.CommitInDoubtException;
 import org.geoquilt.client.RowCounter;
 import org.geoquilt.client.read.InputFile;
 import org.geoquilt.crs.AddedDefinitions;

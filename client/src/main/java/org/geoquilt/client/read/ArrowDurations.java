@@ -1,10 +1,10 @@
 package org.geoquilt.client.read;
 
-import java.util.function.IntFunction;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
@@ -35,7 +35,9 @@ record ArrowDurations(String name, byte type, int places, List<ArrowDurations> m
         named.getKey(),
         field.typeType(),
         places,
-        byName(field.childrenLength(), field::children).entrySet().stream().map(ArrowDurations::of).toList());
+        byName(field.childrenLength(), field::children).entrySet().stream()
+            .map(ArrowDurations::of)
+            .toList());
   }
 
   boolean isDuration() {

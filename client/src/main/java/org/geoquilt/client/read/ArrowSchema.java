@@ -35,7 +35,8 @@ record ArrowSchema(Map<String, JsonNode> shapes, Map<String, ArrowDurations> dur
       ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(base64));
       bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
       Schema schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
-      for (Map.Entry<String, Field> field : ArrowDurations.byName(schema.fieldsLength(), schema::fields).entrySet()) {
+      for (Map.Entry<String, Field> field :
+          ArrowDurations.byName(schema.fieldsLength(), schema::fields).entrySet()) {
         describe(field.getValue())
             .ifPresent(description -> found.shapes.put(field.getKey(), description));
         ArrowDurations durations = ArrowDurations.of(field);

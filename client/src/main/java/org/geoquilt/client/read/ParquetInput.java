@@ -1,22 +1,23 @@
 package org.geoquilt.client.read;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Streams;
-import java.util.function.IntPredicate;
-import java.util.Collections;
-import java.util.Map;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,7 +77,8 @@ final class ParquetInput {
     String boxes = covering(description(primaryName())).at("/xmin/0").asText(null);
     List<Integer> kept =
         IntStream.range(0, file.fields().size())
-            .filter(at -> file.fields().get(at).isPrimitive() || !file.names().get(at).equals(boxes))
+            .filter(
+                at -> file.fields().get(at).isPrimitive() || !file.names().get(at).equals(boxes))
             .boxed()
             .toList();
     fields = kept.stream().map(file.fields()::get).toList();
@@ -206,11 +208,7 @@ final class ParquetInput {
         IntStream.range(0, fields.size())
             .filter(at -> columns.get(at).type() == Type.GEOGRAPHY)
             .filter(
-                at ->
-                    description(key(at))
-                        .path("orientation")
-                        .asText()
-                        .equals("counterclockwise"))
+                at -> description(key(at)).path("orientation").asText().equals("counterclockwise"))
             .toArray();
     Set<String> unplaced =
         IntStream.range(0, fields.size())
@@ -237,8 +235,7 @@ final class ParquetInput {
   private List<FieldValues> columnsOf(ParquetBatches.Rows rows) {
     List<FieldValues> columns = new ArrayList<>();
     for (int at = 0; at < fields.size(); at++) {
-      boolean isAsStored =
-          !arrow.durations().containsKey(key(at)) && nativeKinds.get(at) == null;
+      boolean isAsStored = !arrow.durations().containsKey(key(at)) && nativeKinds.get(at) == null;
       columns.add(isAsStored ? rows.values(at) : new FieldValues.ByRow());
     }
     if (names.size() > fields.size()) {
@@ -316,8 +313,7 @@ final class ParquetInput {
   }
 
   private boolean isSpatial(int at) {
-    return at < fields.size()
-        && (description(key(at)).isObject() || declaredSystem(at) != null);
+    return at < fields.size() && (description(key(at)).isObject() || declaredSystem(at) != null);
   }
 
   /** A further spatial column whose shapes cannot be placed is kept as its bytes. */

@@ -1,20 +1,19 @@
 package org.geoquilt.client.read;
 
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.hadoop.metadata.ColumnPath;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnReader;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.statistics.geospatial.BoundingBox;
 import org.apache.parquet.column.statistics.geospatial.GeospatialStatistics;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * Tells from a Parquet file's statistics which row groups lie outside a box. They may be those of a
@@ -44,7 +43,10 @@ record RowGroupBounds(ParquetRecords file, RowBox box, List<String> geometry, Js
 
   private boolean mayHavePoints(BlockMetaData group, List<String> x, List<String> y) {
     return box.mayMeet(
-        bound(group, x, false), bound(group, y, false), bound(group, x, true), bound(group, y, true));
+        bound(group, x, false),
+        bound(group, y, false),
+        bound(group, x, true),
+        bound(group, y, true));
   }
 
   /**

@@ -1,16 +1,15 @@
 package org.geoquilt.client.source;
 
-import com.google.common.collect.Maps;
-import java.util.TreeMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.geoquilt.data.format.LocalPaths;
 

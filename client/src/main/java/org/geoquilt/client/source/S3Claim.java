@@ -56,7 +56,8 @@ public final class S3Claim {
         folder,
         s3 ->
             S3Listing.of(s3, folder.bucket(), folder.prefix(), null)
-                .anyMatch(each -> !each.key().equals(folder.prefix()) && !keys.contains(each.key())));
+                .anyMatch(
+                    each -> !each.key().equals(folder.prefix()) && !keys.contains(each.key())));
   }
 
   /** Returns false if the store refuses because the object exists. */

@@ -1,19 +1,19 @@
 package org.geoquilt.client.source;
 
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import org.geoquilt.client.UnknownOutcomeException;
-import java.nio.file.NoSuchFileException;
-import java.util.UUID;
-import java.util.Map;
 import com.google.common.hash.Hashing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.geoquilt.client.UnknownOutcomeException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
  * A multipart upload: an object that appears whole at {@link #publish}, or not at all. Closing the
@@ -67,7 +67,11 @@ public final class S3Upload extends OutputStream {
                   address,
                   s3 ->
                       s3.createMultipartUpload(
-                          request -> request.bucket(address.bucket()).key(address.key()).metadata(metadata)))
+                          request ->
+                              request
+                                  .bucket(address.bucket())
+                                  .key(address.key())
+                                  .metadata(metadata)))
               .uploadId();
       requireConfirmed(id);
     } else if (unsent.size() == 0) {

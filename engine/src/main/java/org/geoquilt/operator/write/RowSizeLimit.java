@@ -1,8 +1,5 @@
 package org.geoquilt.operator.write;
 
-import org.geoquilt.data.vector.DoubleVector;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.data.vector.PointColumn;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -11,7 +8,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
+import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -44,10 +44,12 @@ final class RowSizeLimit {
 
   /** Fails with 54000 if a row is too long, wherever its values come from. */
   static void check(String table, Batch rows, LongSupplier otherHeap) {
-    List<Vector> columns = 
+    List<Vector> columns =
         rows.columns().stream()
             .filter(column -> PointColumn.of(column) == null)
-            .map(column -> column instanceof DictionaryVector(ObjectVector _, _) ? column : column.flat())
+            .map(
+                column ->
+                    column instanceof DictionaryVector(ObjectVector _, _) ? column : column.flat())
             .filter(column -> !(column instanceof LongVector || column instanceof DoubleVector))
             .toList();
     long longest = 0;

@@ -1,7 +1,5 @@
 package org.geoquilt.operator.write;
 
-import org.geoquilt.data.vector.DictionaryVector;
-import org.geoquilt.data.vector.LazyVector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,8 @@ import java.util.Map;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.DictionaryVector;
+import org.geoquilt.data.vector.LazyVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -65,7 +65,6 @@ class RowSizeLimitTest {
           .hasMessageContaining("is longer than");
     }
   }
-
 
   @Test
   void testValuesThatComeFromAStoredRowCount() {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.Protection;
 import static org.geoquilt.session.system.SystemView.row;
 
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.History;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.PastSnapshot;
+import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.metadata.Catalog;
@@ -87,7 +87,7 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
                   AuditView.micros(named.createdAt()),
                   unchangedTables(past),
                   past.gaps(),
- withheldRights(past));
+                  withheldRights(past));
             });
   }
 
@@ -98,7 +98,9 @@ public record HistoryViews(Catalog catalog, Supplier<Snapshot> latest) {
             .allMatch(user -> user.isUnchangedSince(past.version())));
   }
 
-  /** Returns the tables and views that a backup saves without some grant or policy that they had. */
+  /**
+   * Returns the tables and views that a backup saves without some grant or policy that they had.
+   */
   private List<String> withheldRights(PastSnapshot past) {
     Namespace saved = definitionsForDump(past, catalog).namespace();
     return saved.tables().stream()
