@@ -22,6 +22,11 @@ public record NumberPacking(long offset, long least, long greatest) {
     return bits() == Long.SIZE ? 0 : least;
   }
 
+  /** Returns a packing of the same lanes that claims no bounds, unless the lanes need them. */
+  NumberPacking unboundedIfWhole() {
+    return bits() == Long.SIZE ? new NumberPacking(offset, Long.MIN_VALUE, Long.MAX_VALUE) : this;
+  }
+
   boolean liesIn(Blocks blocks, long count) {
     return offset % Long.BYTES == 0
         && blocks.holds(offset, Math.ceilDiv(count * bits(), Byte.SIZE));

@@ -20,18 +20,19 @@ public interface Numbers {
     }
   }
 
-  /** Each of these, and so much more. */
+  /** Each of these, and so much more. The sums wrap round, and the bounds stay true if they do. */
   default Numbers plus(long addend) {
     Numbers given = this;
+    boolean keepsOrder = least() + addend <= greatest() + addend;
     return new Numbers() {
       @Override
       public long least() {
-        return given.least() + addend;
+        return keepsOrder ? given.least() + addend : Long.MIN_VALUE;
       }
 
       @Override
       public long greatest() {
-        return given.greatest() + addend;
+        return keepsOrder ? given.greatest() + addend : Long.MAX_VALUE;
       }
 
       @Override

@@ -101,6 +101,15 @@ public final class SegmentFile implements Segment {
         new ArrayList<>(
             Lists.transform(descriptor.blobs(), packing -> new PackedBlobs(blocks, packing, rows)));
     int inFile = descriptor.schema().ofTable().types().size();
+    for (int column = 0; column < inFile; column++) {
+      // Earlier releases gave serial numbers that span over 2^63 false bounds, which merges have
+      // passed on. Nothing tells those from true ones, but they all belong to whole lanes.
+      if (types.get(column) == Type.BIGINT) {
+        int field = SegmentFields.values(column);
+        NumberPacking believed = descriptor.numbers().get(field).unboundedIfWhole();
+        allNumbers.set(field, new PackedNumbers(blocks, believed, rows));
+      }
+    }
     storedColumns = Math.min(keptColumns, inFile);
     types.subList(storedColumns, inFile).clear();
     allNumbers.subList(SegmentFields.nulls(storedColumns), SegmentFields.nulls(inFile)).clear();

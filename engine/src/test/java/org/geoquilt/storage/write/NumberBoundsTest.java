@@ -1,0 +1,97 @@
+package org.geoquilt.storage.write;
+
+import org.geoquilt.storage.format.Numbers;
+import org.geoquilt.storage.format.NumberPacking;
+import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.PackedColumn;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.tiling.sampling.Sampler;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.geometry.KeyRanges;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No number lies outside the bounds by which scans decide their filters. */
+class NumberBoundsTest {
+  private static final int ROWS = 1000;
+  private static final long FIRST = -9_000_000_000_000_000_000L;
+
+  /** The ranks times an increment, as a worker sorts them. The later ones have wrapped round. */
+  private static final long[] OFFSETS =
+      LongStream.range(0, ROWS).map(rank -> rank * 18_000_000_000_000_000L).toArray();
+
+  @TempDir private Path directory;
+
+  @Test
+  void testBoundsHoldAfterAnyAddition() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int trial = 0; trial < 10_000; trial++) {
+      int shift = random.nextInt(Long.SIZE);
+      long[] values = random.longs(4).map(value -> value >> shift).sorted().toArray();
+      Numbers sums =
+          new NumberPacking.Computed(values[0], values[3], row -> values[row])
+              .plus(random.nextLong() >> random.nextInt(3));
+      for (int row = 0; row < values.length; row++) {
+        assertThat(sums.get(row)).isBetween(sums.least(), sums.greatest());
+      }
+    }
+  }
+
+  @Test
+  void testSerialNumbersThatSpanAllOfBigintLieWithinTheirBounds() {
+    assertBoundsHold(write(fields -> fields.plus(0, FIRST)));
+  }
+
+  /** An earlier release wrote such bounds when it merged those numbers with a small one. */
+  @Test
+  void testFalseBoundsOfAStoredSegmentAreNotBelieved() {
+    assertBoundsHold(
+        write(
+            fields -> {
+              List<Numbers> numbers = new ArrayList<>(fields.numbers());
+              Numbers offsets = numbers.get(SegmentFields.values(0));
+              numbers.set(
+                  SegmentFields.values(0),
+                  new NumberPacking.Computed(
+                      5, FIRST + offsets.greatest(), row -> FIRST + offsets.get(row)));
+              return new SegmentFields(numbers, fields.blobs());
+            }));
+  }
+
+  private static void assertBoundsHold(Segment segment) {
+    PackedColumn.Lanes lanes = segment.packed(0).values();
+    long[] values = new long[ROWS];
+    lanes.copy(0, ROWS, values, 0);
+    assertThat(values).containsExactlyInAnyOrder(Arrays.stream(OFFSETS).map(n -> n + FIRST).toArray());
+    assertThat(Arrays.stream(values))
+        .allMatch(value -> lanes.least() <= value && value <= lanes.greatest());
+  }
+
+  private Segment write(UnaryOperator<SegmentFields> numbering) {
+    SegmentSchema schema = SegmentSchema.of(List.of(new Column("rank", Type.BIGINT)));
+    try (PartSorter sorter = new PartSorter(1, schema, Volume.of(directory), new Sampler(1))) {
+      sorter.append(new Batch(ROWS, List.of(new LongVector(OFFSETS))));
+      sorter.finish();
+      return TestSegments.build(
+          out ->
+              sorter
+                  .runs()
+                  .merge(PartIdentity.outsideAnyCluster(1), KeyRanges.ALL, numbering, out, () -> {}));
+    }
+  }
+}
