@@ -29,7 +29,8 @@ final class Cutover {
   /**
    * The target's tiles wherever they are ready, and the current ones elsewhere. A tile is ready if
    * it stays on the same workers, or if a quorum of its new replicas, and no fewer than of its old
-   * ones, hold all the rows. So one lost tile holds up no other.
+   * ones, hold all the rows. So one lost tile holds up no other. A tile that joins others always
+   * needs that quorum, since each of them may be whole on another two of the same workers.
    */
   static Layout towards(
       Layout current, Layout target, List<ChangeLog> logs, ReplicaReports reports) {
@@ -98,8 +99,7 @@ final class Cutover {
     return overlaid(
         current,
         next,
-        (old, fresh) ->
-            fresh.cell().level() < old.cell().level() ? old.withReplicas(fresh.replicas()) : fresh);
+        (old, fresh) -> joins(old, fresh) ? old.withReplicas(fresh.replicas()) : fresh);
   }
 
   /** Makes one tile of each current and next tile that overlap, in the cell of the smaller. */
@@ -167,8 +167,13 @@ final class Cutover {
   }
 
   private static boolean ready(Tile old, int healthyNow, Tile fresh, int healthyThen) {
-    return Set.copyOf(old.replicas()).equals(Set.copyOf(fresh.replicas()))
-        || healthyThen >= Math.min(fresh.replicas().size(), Math.max(QUORUM, healthyNow));
+    boolean stays = Set.copyOf(old.replicas()).equals(Set.copyOf(fresh.replicas()));
+    int needed = Math.min(fresh.replicas().size(), stays ? QUORUM : Math.max(QUORUM, healthyNow));
+    return (stays && !joins(old, fresh)) || healthyThen >= needed;
+  }
+
+  private static boolean joins(Tile old, Tile fresh) {
+    return fresh.cell().level() < old.cell().level();
   }
 
   /** Whether a quorum of each tile's replicas holds a log's rows at these keys. */

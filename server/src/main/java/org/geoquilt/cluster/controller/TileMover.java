@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,9 @@ final class TileMover {
 
   /** Tiles are shared only for a short round, since a load then has less room for failures. */
   private static final int MOST_COMMITS_TO_SHARE = 64;
+
+  /** The last three attempts at a join have priority over loads, which pause meanwhile. */
+  private static final int ATTEMPTS_TO_JOIN = 7;
 
   private final Catalog catalog;
   private final Lease term;
@@ -122,11 +126,40 @@ final class TileMover {
     return Handover.to(layout, catalog.members().workers(), fanOut.reports(), catalog.retention());
   }
 
+  /** Returns whether all rows are on the target's replicas, though some tiles may stay unjoined. */
+  private boolean catchUp(Layout target) {
+    Layout reached = moveBesideLoads(target);
+    if (!Cutover.unjoined(reached, target).equals(target)) {
+      reached = join(target);
+    }
+    return isPlaced(reached, target);
+  }
+
+  private static boolean isPlaced(Layout layout, Layout target) {
+    return layout.equals(Cutover.unjoined(layout, target));
+  }
+
+  /**
+   * Joins tiles by reports on the very version that the join follows. No later load can be trusted
+   * here, since its quorum may be another one in each of the small tiles.
+   */
+  private Layout join(Layout target) {
+    Snapshot copied = catalog.latest();
+    fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
+    AtomicInteger attempts = new AtomicInteger();
+    Function<Snapshot, CatalogChange> decide =
+        base ->
+            attempts.incrementAndGet() > ATTEMPTS_TO_JOIN
+                ? new CatalogChange(base)
+                : cutOver(base, target, fanOut.reports(base.version()), base.version());
+    return catalog.update(term, decide).layout();
+  }
+
   /**
    * Cuts over where no load has come since the last copy. If loads keep coming, the other tiles are
    * {@linkplain Cutover#shared shared} for one more round, so that no load need wait.
    */
-  private boolean catchUp(Layout target) {
+  private Layout moveBesideLoads(Layout target) {
     for (int round = 1; ; round++) {
       Snapshot copied = catalog.latest();
       ReplicaReports reports = fill(target, copied, copied.keptLogs(), CopyRate.UNLIMITED);
@@ -136,17 +169,17 @@ final class TileMover {
           Cutover.towards(
               committed.layout(), target, requiredLogs(reports, copied, copied.version()), reports);
       if (ready.equals(committed.layout())) {
-        return ready.equals(target);
+        return ready;
       }
       boolean isClose =
           round > 1 || committed.version() - copied.version() <= MOST_COMMITS_TO_SHARE;
-      if (isClose && (cutOverJointly(ready).equals(target) || round == ROUNDS)) {
-        return catalog.latest().layout().equals(target);
+      if (isClose && (isPlaced(cutOverJointly(ready), target) || round == ROUNDS)) {
+        return catalog.latest().layout();
       }
     }
   }
 
-  /** Tiles that are to be joined only move here. The next round fills them, and then joins them. */
+  /** Tiles that are to be joined only move here; see {@link #join}. */
   private Layout cutOverJointly(Layout ready) {
     Layout before = catalog.latest().layout();
     Layout next = Cutover.unjoined(before, ready);
