@@ -112,6 +112,16 @@ public record Table(
     return withRows(committed.since(earlier.committed), List.of());
   }
 
+  /**
+   * The table without the rows of an earlier state, since which nothing may have been deleted. Unlike
+   * {@link #since}, it has an exact count.
+   */
+  public Table without(Table earlier) {
+    Preconditions.checkArgument(deletions == earlier.deletions, "rows were deleted meanwhile");
+    CommittedRows later = committed.since(earlier.committed);
+    return withRows(later.withCount(committed.count() - earlier.committed.count()), List.of());
+  }
+
   /** Only the rows of these pending parts. */
   public Table only(List<Part> own) {
     return withRows(CommittedRows.none(id), own).withAddedColumns(log().addedColumns());

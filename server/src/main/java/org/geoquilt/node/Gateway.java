@@ -1,5 +1,10 @@
 package org.geoquilt.node;
 
+import org.geoquilt.cluster.gateway.QueryRequest;
+import org.geoquilt.cluster.dispatch.Principal;
+import org.geoquilt.cluster.write.RowCountRepair;
+import org.geoquilt.session.dml.CommitQueries;
+import org.geoquilt.session.state.Cancellation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -155,6 +160,7 @@ public final class Gateway {
     var sweeper = new TemporaryTableSweeper(catalog, loads, node.name(), incarnation);
     node.repeatRarely(
         "drop abandoned temporary tables", TemporaryTableSweeper.PAUSE, sweeper::sweep);
+    repairRowCounts(node, loads, driver);
     GatewayServices services =
         new GatewayServices(
             catalog,
@@ -177,6 +183,16 @@ public final class Gateway {
         new DressRehearsal.Demand(
             () -> Duration.ofMillis(workMillis.longValue()),
             () -> catalog.latest().tables().stream().mapToLong(Table::rows).sum() >= MANY_ROWS));
+  }
+
+  private static void repairRowCounts(Node node, LoadFactory loads, QueryDriver driver) {
+    var client = new QueryRequest.Client(new Principal(""), 0, "upgrade");
+    var repair =
+        new RowCountRepair(
+            node.catalog(), loads, new CommitQueries(driver, new Cancellation(), client));
+    if (node.retryUntilPresent(() -> Optional.of(repair.isNeeded()))) {
+      node.repeatRarely("correct the counts of rows", RowCountRepair.PAUSE, repair::run);
+    }
   }
 
   private static int serveClients(

@@ -147,7 +147,9 @@ final class Referee {
       boolean shared = head.layout().tiles().stream().anyMatch(tile -> tile.replicas().size() > 3);
       count(shared ? "layouts shared" : "layouts");
     }
+    checkCount();
     checkQuorums(before);
+    checkJoinedTiles(before);
     checkWholeCopies(before);
     checkNoGapCounted(before, seen);
     checkNothingIsLost();
@@ -179,6 +181,22 @@ final class Referee {
           long copies = copies(part, tile, owners(tile), SimulatedWorker::promised);
           require(copies >= 2, "a tile was entrusted to fewer than two replicas");
         }
+      }
+    }
+  }
+
+  private void checkCount() {
+    require(
+        head.tables().stream().mapToLong(Table::rows).sum() == valuesAt.lastEntry().getValue().size(),
+        "the catalog's count differs from the rows that the committed loads left");
+  }
+
+  /** Two replicas of a tile that joins others have all the rows of all of those. */
+  private void checkJoinedTiles(Snapshot before) {
+    for (Tile tile : head.layout().tiles()) {
+      if (before.layout().touching(KeyRanges.of(tile.cell())).size() > 1) {
+        count("tiles joined");
+        require(wholeCopies(parts.keySet(), tile) >= 2, "a joined tile has one whole replica");
       }
     }
   }

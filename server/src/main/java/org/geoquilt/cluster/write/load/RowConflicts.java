@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.load;
 
+import org.geoquilt.cluster.write.search.RowSearch;
 import java.util.List;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -18,9 +19,10 @@ import org.geoquilt.plan.Scan;
  * still there. An UPDATE deletes the old row, so this covers updates too.
  *
  * <p>The other load's tombstones cannot always be compared, since a merge may have applied them.
- * But the catalog counts a table's rows as those that were added less its tombstones. If each of
- * this load's tombstones names a live row, a scan finds exactly that many. If one names a row that
- * is gone, however it went, the scan finds more.
+ * So one version is scanned with and without the load's tombstones. If each names a live row, the
+ * scans differ by exactly their number. If one names a row that is gone, however it went, they
+ * differ by less. The catalog's count of the table takes no part in this, since an error in it
+ * would hide as many conflicts.
  */
 final class RowConflicts {
   private RowConflicts() {}
@@ -65,11 +67,10 @@ final class RowConflicts {
     for (TableEdit edit : List.copyOf(writes.edits())) {
       if (needsCount(edit, head)) {
         TableEdit advanced = edit.havingSeen(head.table(edit.table().id()).orElseThrow());
-        Table table = advanced.applyTo(head).orElseThrow();
-        // Its new name may be that of a table which this load drops.
-        Snapshot next =
-            head.withTable(head.table(table.id()).orElseThrow().withPending(table.pending()));
-        if (table.rows() < 0 || count(table, next, queries) != table.rows()) {
+        // Its new name may be that of a table which this load drops, so it keeps the old one.
+        Table stored = head.table(edit.table().id()).orElseThrow();
+        Table table = stored.withPending(advanced.applyTo(head).orElseThrow().pending());
+        if (!deletesOnlyLiveRows(table, head, queries)) {
           throw TableEdit.conflict("updated or deleted the same row of", edit.table());
         }
         writes.put(advanced);
@@ -79,16 +80,14 @@ final class RowConflicts {
 
   /** Whether the pending tombstones of a table in this snapshot name only its pending rows. */
   static boolean deletesOnlyOwnRows(Table table, Snapshot own, LoadQueries queries) {
-    Table pending = table.only(table.pending());
     return table.pending().stream().noneMatch(Part::tombstones)
-        || (pending.rows() >= 0
-            && count(pending, own.withTable(pending), queries) == pending.rows());
+        || deletesOnlyLiveRows(table.only(table.pending()), own, queries);
   }
 
-  private static long count(Table table, Snapshot snapshot, LoadQueries queries) {
-    Plan rows = new Scan(table.id(), table.name(), List.of(), List.of(), Expr.TRUE);
-    Plan count = new Aggregate(rows, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
-    String purpose = "search for conflicts in " + table.name();
-    return (Long) queries.firstRows(count, snapshot, purpose).orElseThrow().column(0).get(0);
+  private static boolean deletesOnlyLiveRows(Table table, Snapshot snapshot, LoadQueries queries) {
+    Table undeleted =
+        table.withPending(table.pending().stream().filter(part -> !part.tombstones()).toList());
+    long tombstones = table.pending().stream().filter(Part::tombstones).mapToLong(Part::rows).sum();
+    return RowSearch.countLost(undeleted, table, snapshot, queries) == tombstones;
   }
 }

@@ -57,7 +57,7 @@ record TableAppend(Table source, Table target) {
           "\"%s\" must be another table with the same columns as \"%s\""
               .formatted(from.name(), to.name()));
     }
-    if (from.rows() != source.rows()) {
+    if (!from.hasRowsOf(source)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: another transaction wrote to \"" + from.name() + "\"",

@@ -116,7 +116,7 @@ public record TableEdit(
       throw conflict("deleted from");
     }
     // A truncation spares the rows that others have appended since the load's snapshot.
-    Table kept = kind == Kind.KEEP ? current : current.since(table);
+    Table kept = kind == Kind.KEEP ? current : current.without(table);
     Table next = redefines ? kept.definedAs(defined) : withOwnIndexes(kept);
     return Optional.of(
         next.withPending(Stream.concat(current.pending().stream(), added.stream()).toList())

@@ -214,7 +214,7 @@ final class UniqueKeyCheck implements AutoCloseable {
       long id, Unchecked unchecked, LoadQueries queries, Snapshot snapshot) {
     Table table = snapshot.table(id).orElseThrow();
     List<Part> own = withRows(writes.edit(id).added());
-    for (UniqueKey key : table.rows() > 1 ? UniqueKey.of(table) : List.<UniqueKey>of()) {
+    for (UniqueKey key : UniqueKey.of(table)) {
       Optional<DuplicateKey> found =
           new KeySearch(queries, snapshot, table, key)
               .findDuplicate(

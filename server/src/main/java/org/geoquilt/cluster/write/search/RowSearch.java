@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.search;
 
+import org.geoquilt.catalog.PastSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,9 +37,38 @@ public final class RowSearch {
       Table table, List<Batch> rows, Snapshot snapshot, LoadQueries queries) {
     long[] ids = rowIds(rows);
     Plan found = matching(idsAround(table, rows), ids);
-    Plan count = new Aggregate(found, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
-    return (Long) queries.firstRows(count, snapshot, purpose(table)).orElseThrow().column(0).get(0)
-        == ids.length;
+    return valueOf(counting(found), table, snapshot, queries) == ids.length;
+  }
+
+  /** Returns how many rows a scan of the table finds, whatever the catalog's count is. */
+  public static long count(Table table, Snapshot snapshot, LoadQueries queries) {
+    return valueOf(counting(allRows(table)), table, snapshot, queries);
+  }
+
+  /** Returns how many more rows a scan finds in one state of a table than in another. */
+  public static long countLost(Table before, Table after, Snapshot snapshot, LoadQueries queries) {
+    Table other = after.withId(PastSnapshot.idOfState(after.id(), 1));
+    Plan both =
+        new Join(JoinKind.INNER, counting(allRows(before)), counting(allRows(other)), Expr.TRUE);
+    List<Expr> counts = PlanBuilder.columns(both);
+    Plan lost = new Project(both, List.of(Expressions.call("-", counts.get(0), counts.get(1))));
+    return valueOf(
+        new Aggregate(lost, List.of(), List.of(PlanBuilder.call("min", Type.BIGINT, 0))),
+        before,
+        PastSnapshot.addUnnamed(snapshot.withTable(before), List.of(other)),
+        queries);
+  }
+
+  private static Plan allRows(Table table) {
+    return new Scan(table.id(), table.name(), List.of(), List.of(), Expr.TRUE);
+  }
+
+  private static Plan counting(Plan rows) {
+    return new Aggregate(rows, List.of(), List.of(PlanBuilder.call("count", Type.BIGINT)));
+  }
+
+  private static long valueOf(Plan total, Table table, Snapshot snapshot, LoadQueries queries) {
+    return (Long) queries.firstRows(total, snapshot, purpose(table)).orElseThrow().column(0).get(0);
   }
 
   /** Returns those of the ids whose rows the table has. */
