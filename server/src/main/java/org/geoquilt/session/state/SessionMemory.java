@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import org.geoquilt.cluster.write.load.LoadMemory;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
@@ -53,6 +54,9 @@ public final class SessionMemory implements AutoCloseable {
   /** For the whole process, as the heap is. */
   private static final AtomicLongMap<String> USED = AtomicLongMap.create();
 
+  /** The part of that which open loads keep. They spill once it is half of a user's limit. */
+  private static final AtomicLongMap<String> OF_LOADS = AtomicLongMap.create();
+
   private final String user;
   private final BooleanSupplier heapHasRoom;
   private final IdentityHashMap<Object, Long> kept = new IdentityHashMap<>();
@@ -94,8 +98,7 @@ public final class SessionMemory implements AutoCloseable {
   /** The same for what can be done without. It may grow only while the user keeps little. */
   public boolean resizeIfAmple(Object thing, long bytes) {
     long more = bytes - bytesOf(thing);
-    long used = USED.get(user);
-    if (more > 0 && used + more > limit(used) / 4) {
+    if (more > 0 && !isAmpleWith(more)) {
       return false;
     }
     USED.addAndGet(user, more);
@@ -105,8 +108,34 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Whether the user keeps so little that there is room for what can be done without. */
   public boolean isAmple() {
+    return isAmpleWith(0);
+  }
+
+  /** Loads have their own half of the limit, or a large one would cost itself its read-ahead. */
+  private boolean isAmpleWith(long more) {
     long used = USED.get(user);
-    return used <= limit(used) / 4;
+    long limit = limit(used);
+    return used + more - Math.min(OF_LOADS.get(user), limit / 2) <= limit / 4;
+  }
+
+  /** Returns the account of a new load, which must be resized to 0 when the load ends. */
+  public LoadMemory openLoad() {
+    return new LoadMemory() {
+      @Override
+      public boolean isScarce() {
+        return OF_LOADS.get(user) > limit(USED.get(user)) / 2;
+      }
+
+      @Override
+      public void resize(long bytes) {
+        long more = bytes - bytesOf(this);
+        SessionMemory.this.resize(this, bytes);
+        OF_LOADS.addAndGet(user, more);
+        if (bytes == 0) {
+          release(this);
+        }
+      }
+    };
   }
 
   public long bytesOf(Object thing) {
@@ -124,7 +153,7 @@ public final class SessionMemory implements AutoCloseable {
       USED.addAndGet(user, -counted);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the messages, prepared statements, cursors, savepoints and rows in transit of \"%s\" would take more than %d MiB of this gateway"
+          "out of memory: the messages, prepared statements, cursors, savepoints, open loads and rows in transit of \"%s\" would take more than %d MiB of this gateway"
               .formatted(user, Math.min(used - 1, limit(used - counted)) >> 20),
           "Close some, use fewer connections at once, or send large values by COPY.",
           null);
@@ -259,5 +288,6 @@ public final class SessionMemory implements AutoCloseable {
   public void close() {
     List.copyOf(kept.keySet()).forEach(this::release);
     USED.removeIfZero(user);
+    OF_LOADS.removeIfZero(user);
   }
 }

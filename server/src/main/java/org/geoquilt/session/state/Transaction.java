@@ -246,6 +246,7 @@ public final class Transaction implements AutoCloseable {
   private void beginLoad(Snapshot base) {
     roles = new RoleBindings(services.catalog().users());
     load = services.loader().begin(base, settings.loadLabel());
+    load.chargeTo(memory.openLoad());
     load.checkInCommit(roles::check);
   }
 

@@ -1,5 +1,7 @@
 package org.geoquilt.session.state;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.geoquilt.cluster.write.load.LoadMemory;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SessionMemoryTest {
   private static final TestCluster CLUSTER = new TestCluster(1);
   private static final String USER = "hoarder";
+  private static final String INSERT =
+      "INSERT INTO notes SELECT repeat(md5(random()::text), 28) FROM generate_series(1, %d);";
+
   private SqlClient client;
 
   @BeforeAll
@@ -92,6 +97,30 @@ class SessionMemoryTest {
       first.release(this);
       third.resize(this, 24 * percent);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 1, 500000", "'', 12, 1000000", "SAVEPOINT s;, 12, 2000000"})
+  void testOpenLoadCountsWithItsRows(String before, int batches, long least) throws SQLException {
+    client.run("CREATE TEMP TABLE notes (body text); COMMIT; BEGIN");
+    int rows = batches == 1 ? 700 : 200;
+    client.run((before + INSERT.formatted(rows)).repeat(batches));
+    assertThat(SessionMemory.usedBy(USER)).isGreaterThan(least);
+    client.run("ROLLBACK");
+    assertThat(SessionMemory.usedBy(USER)).isLessThan(100_000);
+  }
+
+  /** Another session of the user takes all but 6 MB of the limit, and the load writes 11 MB. */
+  @Test
+  void testOpenLoadSpillsWhenItsUsersLoadsKeepMuch() throws SQLException {
+    client.run("CREATE TEMP TABLE notes (body text); COMMIT; BEGIN");
+    try (SessionMemory other = new SessionMemory(USER)) {
+      LoadMemory idle = other.openLoad();
+      idle.resize(Runtime.getRuntime().maxMemory() / 4 - 6_000_000);
+      client.run(("SAVEPOINT s;" + INSERT.formatted(200)).repeat(60) + "ROLLBACK TO s; COMMIT");
+      idle.resize(0);
+    }
+    assertThat(client.run("SELECT count(*) FROM notes")).containsExactly("11800");
   }
 
   @Test

@@ -104,6 +104,11 @@ public final class Load implements AutoCloseable {
             committer.sequenceRestarts());
   }
 
+  /** Charges the rows that it keeps on the heap to an account. Call it before the first write. */
+  public void chargeTo(LoadMemory memory) {
+    sorters.chargeTo(memory, writes.statistics()::heapBytes);
+  }
+
   /** Returns what creates, alters and drops objects as part of this load. */
   public DefinitionEdits ddl() {
     return ddl;
@@ -227,6 +232,7 @@ public final class Load implements AutoCloseable {
     keys.noteRows(table, rows);
     recorded.ifPresent(items -> items.noteAdded(defined, rows));
     committer.sendAhead(target);
+    sorters.charge();
   }
 
   /** Adds rows with ids that {@link #reserveRowIds} has given. */
@@ -238,6 +244,7 @@ public final class Load implements AutoCloseable {
         (sorter, batch) -> sorter.append(batch, rowIds));
     keys.noteRows(table, rows);
     writes.statistics().addInBackground(writes.edit(table).defined(), rows);
+    sorters.charge();
   }
 
   /** The first of so many ids, which come after those of all rows so far. */
@@ -268,6 +275,7 @@ public final class Load implements AutoCloseable {
   public void delete(long table, Batch rows) {
     sorters.addUnnumbered(new PartSorters.Target(table, true), schemaOf(table), rows, _ -> {});
     recorded.ifPresent(items -> items.noteDeleted(rows));
+    sorters.charge();
   }
 
   /** Runs a statement's write, and records the rows and keys that the statement must lock. */
@@ -487,10 +495,11 @@ public final class Load implements AutoCloseable {
       return;
     }
     closed = true;
-    transport.close();
-    lease.close();
-    parts.retractUnlessVisible();
-    keys.close();
-    sorters.close();
+    try (sorters;
+        keys) {
+      transport.close();
+      lease.close();
+      parts.retractUnlessVisible();
+    }
   }
 }

@@ -54,8 +54,14 @@ public final class LoadStatistics {
     }
   }
 
+  /** Returns a bound of the bytes of the rows that it has yet to sketch. */
+  long heapBytes() {
+    return deferred.isEmpty() ? 0 : Math.min(deferredBytes, UnsortedRows.MAX_BYTES);
+  }
+
   /** Adds rows, which a spare core may sketch later. */
   void addInBackground(Table table, Batch rows) {
+    sketchDeferred();
     // A lazy vector serves one thread at a time. The sketches never read points.
     if (rows.columns().stream().allMatch(each -> each instanceof ComputedPoints || isRead(each))
         && rows.size() >= LEAST_ROWS_IN_BACKGROUND) {
@@ -63,6 +69,11 @@ public final class LoadStatistics {
     } else {
       add(table, rows);
     }
+  }
+
+  private void sketchDeferred() {
+    deferred.forEach(each -> add(each.table(), each.rows()));
+    deferred.clear();
   }
 
   private static boolean isRead(Vector values) {
@@ -102,8 +113,7 @@ public final class LoadStatistics {
    */
   public Snapshot applyTo(Snapshot next, Collection<TableEdit> edits) {
     backlog.catchUp();
-    deferred.forEach(each -> add(each.table(), each.rows()));
-    deferred.clear();
+    sketchDeferred();
     List<Table> largestFirst =
         edits.stream()
             .flatMap(edit -> next.table(edit.table().id()).stream())

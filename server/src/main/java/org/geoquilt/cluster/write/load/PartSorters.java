@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.load;
 
+import java.util.function.LongSupplier;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -44,6 +45,9 @@ public final class PartSorters implements AutoCloseable {
   /** The rest of a larger load is one part, since each is a segment on every worker. */
   private static final int MOST_PARTS_SEALED_AHEAD = 4;
 
+  /** Where memory is scarce, a load that buffers more than this spills it, whatever its share is. */
+  private static final long LEAST_SPILL_BYTES = 128 << 10;
+
   private final Catalog catalog;
   private final Lease lease;
   private final SortSpace room;
@@ -76,6 +80,9 @@ public final class PartSorters implements AutoCloseable {
   /** Each waits for one of the sorts that other threads may still be doing. */
   private final Queue<Runnable> sorts = new ArrayDeque<>();
 
+  private LoadMemory memory = LoadMemory.UNCOUNTED;
+  private LongSupplier unsketchedBytes = () -> 0;
+  private long chargedBytes;
   private long sortedBytes;
   private int partsSealedAhead;
   private boolean hasEntered;
@@ -87,6 +94,29 @@ public final class PartSorters implements AutoCloseable {
     this.lease = lease;
     this.room = room;
     this.onSealed = onSealed;
+  }
+
+  /** Sets the account of the load, and what its statistics keep of the unsorted rows. */
+  void chargeTo(LoadMemory account, LongSupplier unsketched) {
+    memory = account;
+    unsketchedBytes = unsketched;
+  }
+
+  /** Brings the account up to date after a write. It fails with 53200 if the user has no room. */
+  void charge() {
+    chargeAtMost(Long.MAX_VALUE);
+  }
+
+  private void chargeAtMost(long limit) {
+    long ofLogs = logged == null ? 0 : logged.heapBytes();
+    long bytes =
+        Math.min(limit, bufferedBytes() + ofLogs + Math.max(unsorted.heapBytes(), unsketchedBytes.getAsLong()));
+    memory.resize(bytes);
+    chargedBytes = bytes;
+  }
+
+  private long bufferedBytes() {
+    return open.values().stream().mapToLong(PartSorter::heapBytes).sum();
   }
 
   /** A tombstone lies where its row does, which depends on the type of the tiled column. */
@@ -146,12 +176,13 @@ public final class PartSorters implements AutoCloseable {
                     room,
                     this::sampler));
     append.accept(sorter, rows);
-    long buffered = open.values().stream().mapToLong(PartSorter::heapBytes).sum();
+    long buffered = bufferedBytes();
     if (buffered > SortSpace.LEAST_BYTES && !hasEntered) {
       hasEntered = true;
       room.enter();
     }
-    if (buffered > room.heapBytes(sortedBytes)) {
+    if (buffered > room.heapBytes(sortedBytes)
+        || (buffered > LEAST_SPILL_BYTES && memory.isScarce())) {
       PartSorter largest =
           Collections.max(open.values(), Comparator.comparingLong(PartSorter::heapBytes));
       flush(largest);
@@ -161,7 +192,7 @@ public final class PartSorters implements AutoCloseable {
 
   private void flush(PartSorter sorter) {
     sortedBytes += sorter.heapBytes();
-    int atOnce = open.size() == 1 ? room.sortsAtOnce(sorter.heapBytes()) : 0;
+    int atOnce = open.size() == 1 && !memory.isScarce() ? room.sortsAtOnce(sorter.heapBytes()) : 0;
     while (sorts.size() >= Math.max(1, atOnce)) {
       sorts.remove().run();
     }
@@ -231,6 +262,7 @@ public final class PartSorters implements AutoCloseable {
   public void sealAll() {
     sortAnyRows();
     List.copyOf(open.keySet()).forEach(this::seal);
+    chargeAtMost(chargedBytes);
   }
 
   void sealTombstones() {
@@ -287,7 +319,7 @@ public final class PartSorters implements AutoCloseable {
   Runnable savepoint() {
     replay();
     if (logged == null) {
-      logged = new RedoLog.Store(room.directory());
+      logged = new RedoLog.Store(room.directory(), memory);
     }
     List.copyOf(Sets.difference(open.keySet(), logs.keySet())).forEach(this::seal);
     Map<Target, Mark> marks = new LinkedHashMap<>();
@@ -346,6 +378,7 @@ public final class PartSorters implements AutoCloseable {
 
   @Override
   public void close() {
+    memory.resize(0);
     if (hasEntered) {
       hasEntered = false;
       room.leave();

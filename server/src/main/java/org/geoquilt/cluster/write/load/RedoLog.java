@@ -26,7 +26,7 @@ final class RedoLog {
 
   /**
    * Keeps the batches of all the logs of one load. Savepoints may hold on to every one of those, so
-   * only the first stay on the heap.
+   * only the first stay on the heap, and only while their user has room for them.
    */
   static final class Store implements AutoCloseable {
     private static final RecordCodec<Batch> CODEC = RecordCodec.of(Batch.class);
@@ -35,16 +35,24 @@ final class RedoLog {
     private static final long MOST_LOG_BYTES = 32 << 20;
 
     private final ScratchFile file;
+    private final LoadMemory memory;
     private long bytes;
+    private long heapBytes;
 
-    Store(Volume scratch) {
+    Store(Volume scratch, LoadMemory memory) {
       file = new ScratchFile(scratch);
+      this.memory = memory;
+    }
+
+    long heapBytes() {
+      return heapBytes;
     }
 
     /** Returns an equal entry that can be kept for long. */
     private Entry keep(Entry entry) {
       bytes += entry.bytes();
-      if (bytes <= HEAP_BYTES) {
+      if (bytes <= HEAP_BYTES && !memory.isScarce()) {
+        heapBytes += HeapSize.retainedBy(entry.rows().get());
         return entry;
       }
       int number = file.append(CODEC.encode(entry.rows().get()));

@@ -26,8 +26,11 @@ public final class UnsortedRows {
       long totalRows,
       long totalBytes) {}
 
-  /** Entries are only added to this list, so a savepoint needs no copy of it. */
+  /** This list changes only at its end, so a savepoint needs no copy of it. */
   private List<Entry> entries = new ArrayList<>();
+
+  /** The list to which savepoints can go back, even after it has been drained. */
+  private List<Entry> saved = List.of();
 
   /** Returns false, and keeps nothing, if the load would no longer be small. */
   boolean add(
@@ -46,7 +49,16 @@ public final class UnsortedRows {
   }
 
   long bytes() {
-    return entries.isEmpty() ? 0 : entries.getLast().totalBytes();
+    return bytesOf(entries);
+  }
+
+  /** Returns the bytes of its rows, or of those that it keeps for savepoints. */
+  long heapBytes() {
+    return Math.max(bytes(), bytesOf(saved));
+  }
+
+  private static long bytesOf(List<Entry> some) {
+    return some.isEmpty() ? 0 : some.getLast().totalBytes();
   }
 
   List<Long> tables() {
@@ -83,6 +95,10 @@ public final class UnsortedRows {
   Runnable savepoint() {
     List<Entry> kept = entries;
     int length = kept.size();
-    return () -> entries = new ArrayList<>(kept.subList(0, length));
+    saved = length > 0 || saved.isEmpty() ? kept : saved;
+    return () -> {
+      kept.subList(length, kept.size()).clear();
+      entries = kept;
+    };
   }
 }
