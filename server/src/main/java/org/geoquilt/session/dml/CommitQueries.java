@@ -15,6 +15,11 @@ public record CommitQueries(
     QueryDriver driver, Cancellation cancellation, QueryRequest.Client client)
     implements LoadQueries {
   @Override
+  public void checkpoint() {
+    cancellation.check();
+  }
+
+  @Override
   public void run(Plan plan, Snapshot snapshot, String purpose, Consumer<Batch> sink) {
     try (Query query = driver.start(new QueryRequest(plan, snapshot, client, "-- " + purpose))) {
       Runnable stopListening = cancellation.listen(query::cancel);

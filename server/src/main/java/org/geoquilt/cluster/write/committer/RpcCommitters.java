@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.committer;
 
+import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
@@ -51,11 +52,12 @@ public final class RpcCommitters implements Committers {
   /** A turn whose end is lost lasts until its time is up. */
   private static final Duration END_LIMIT = Duration.ofSeconds(10);
 
-  /** Beyond so many bytes of loads without a verdict, this gateway's writers wait their turn. */
-  private static final int MAX_OUTSTANDING_BYTES = 8 << 20;
+  /** One user's loads without a verdict may take this much, at this gateway and at the committer. */
+  private static final int BYTES_OF_A_USER =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, LoadAllowance.MOVING_BYTES, 64 << 20);
 
   private final CommitSchedule own;
-  private final Semaphore outstanding = new Semaphore(MAX_OUTSTANDING_BYTES, true);
+  private final LoadAllowance allowance = new LoadAllowance(BYTES_OF_A_USER, System::nanoTime);
 
   /** It is null while this gateway does not serve, and then commits its own loads. */
   private volatile CommitterElection election;
@@ -96,10 +98,16 @@ public final class RpcCommitters implements Committers {
   }
 
   @Override
-  public CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
-    int bytes = Math.toIntExact(load.bytes());
+  public Runnable admit(SmallLoad load, Runnable checkpoint) {
     try (WriteStep.Span _ = WriteStep.COMMITTER.begin()) {
-      outstanding.acquireUninterruptibly(bytes);
+      return allowance.admit(
+          Strings.nullToEmpty(load.request().user()), Math.toIntExact(load.bytes()), checkpoint);
+    }
+  }
+
+  @Override
+  public CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
+    try (WriteStep.Span _ = WriteStep.COMMITTER.begin()) {
       Optional<LockKeeperTerm> term = termFor(shunsCommitter);
       if (term.isEmpty()) {
         return own.submit(load).join();
@@ -107,8 +115,6 @@ public final class RpcCommitters implements Committers {
       return election.isOwn(term.get())
           ? awaitHere(term.get(), own.submit(load)).orElseGet(CommitVerdict.InDoubt::new)
           : call(term.get(), load);
-    } finally {
-      outstanding.release(bytes);
     }
   }
 

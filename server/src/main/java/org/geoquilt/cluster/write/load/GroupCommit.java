@@ -110,7 +110,7 @@ public final class GroupCommit {
     long roomDeadline = CatalogSpace.deadline();
     for (int attempt = 0; attempt < MAX_ATTEMPTS && outdated < MAX_OUTDATED; attempt++) {
       SmallLoad load = describe(request, origins, seen);
-      CommitVerdict verdict = submit(load, doubts >= MAX_DOUBTS);
+      CommitVerdict verdict = submit(load, doubts >= MAX_DOUBTS, queries);
       if (!(verdict instanceof CommitVerdict.Committed)) {
         WriteTimeline.noteRetry(verdict.getClass().getSimpleName());
       }
@@ -142,9 +142,15 @@ public final class GroupCommit {
   }
 
   /** A load that is still said to be in doubt when this returns has been fenced off for good. */
-  private CommitVerdict submit(SmallLoad load, boolean shunsCommitter) {
-    mayBeVisible = true;
-    CommitVerdict verdict = committers.submit(load, shunsCommitter);
+  private CommitVerdict submit(SmallLoad load, boolean shunsCommitter, LoadQueries queries) {
+    CommitVerdict verdict;
+    Runnable giveRoomBack = committers.admit(load, queries::checkpoint);
+    try {
+      mayBeVisible = true;
+      verdict = committers.submit(load, shunsCommitter);
+    } finally {
+      giveRoomBack.run();
+    }
     if (verdict instanceof CommitVerdict.InDoubt) {
       verdict =
           catalog

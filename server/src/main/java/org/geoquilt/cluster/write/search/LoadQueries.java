@@ -23,6 +23,9 @@ public interface LoadQueries {
    */
   void run(Plan plan, Snapshot snapshot, String purpose, Consumer<Batch> rows);
 
+  /** Throws if the load's statement has been cancelled, as a query of it then would. */
+  default void checkpoint() {}
+
   /** The first batch that has rows, of a plan that gives few. */
   default Optional<Batch> firstRows(Plan plan, Snapshot snapshot, String purpose) {
     List<Batch> batches = new ArrayList<>();
