@@ -12,7 +12,7 @@ It also missed a case: after a `COMMIT` that had failed by a conflict, QGIS keep
 | Always an error | Breaks harmless probes, which end a failed read with `COMMIT` |
 | **An error if the block has sent a write** | Chosen (`LostWrites`). Text that does not parse counts as a write |
 
-The loss is remembered until the client shows that it knows: by `BEGIN`, or by a write for which it has set no savepoint. QGIS answers a failed read with `ROLLBACK` and goes on,
+The loss is remembered until the client shows that it knows: by `BEGIN`, by a write for which it has set no savepoint, or by the `ROLLBACK` of a block that had none. QGIS answers a failed read with `ROLLBACK` and goes on,
 with a `SAVEPOINT` before each write. Those writes would each commit alone, so they are refused too. Such a `SAVEPOINT` [renews the refusals](bugs/lone-write-hides-a-lost-block.md) that a plain write had ended.
 
 A `READ ONLY` block is exempt unless it changed something first, since it has no writes to lose. The first version failed its `COMMIT` too, and a comparison with PostgreSQL found that.

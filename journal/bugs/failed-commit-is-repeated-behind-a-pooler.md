@@ -12,5 +12,11 @@
 
 **Cost.** None.
 
-**Still open** for two clients of one name. The server then gets the very same messages as from QGIS saving twice, so it cannot answer them differently, and a lost edit is worse than a needless error. A client that sends `BEGIN` first is never affected.
-`testLostBlockSparesTheNextClientOfAPooler` is expected to fail, as is `PooledLabelsTest.testLostBlockDoesNotFailTheCommitOfTheNextClient`, which runs PgBouncer.
+**The second fix.** Most programs end a failed block with `ROLLBACK`, and then know of their loss. QGIS sends one without telling its user, but it sets a savepoint before every edit.
+So the `ROLLBACK` of a block without savepoints now ends the refusals, until a `SAVEPOINT` outside a block shows that the client takes it for open.
+`CommitAnswersTest.testRollbackOfABlockWithoutSavepointsEndsItsLoss` and `PooledLabelsTest.testLostBlockDoesNotFailTheCommitOfTheNextClient`, which runs PgBouncer, failed without that.
+
+**Still open** for two clients of one name, if the first one's `COMMIT` failed or its block had savepoints, and the second sends `COMMIT` without `BEGIN`.
+The server then gets the very same messages as from one client that commits twice, and the manual promises that client a second 40000. So no rule can serve both.
+Ending every outcome with its transaction, with a setting for QGIS's role, would by default report a lost edit as saved, which is worse than a needless error.
+`testLostBlockSparesTheNextClientOfAPooler` is expected to fail.

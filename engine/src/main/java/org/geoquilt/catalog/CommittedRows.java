@@ -40,8 +40,8 @@ public record CommittedRows(ChangeLog log, long count, long everAdded, GeometryS
   }
 
   /**
-   * Only the rows that were added after an earlier state. Their count is an upper bound: it includes
-   * those that were deleted since, and the deleted rows of attached tables.
+   * Only the rows that were added after an earlier state. Their count is an upper bound: it
+   * includes those that were deleted since, and the deleted rows of attached tables.
    */
   public CommittedRows since(CommittedRows earlier) {
     ChangeLog later = log.after(earlier.log.version());

@@ -113,8 +113,8 @@ public record Table(
   }
 
   /**
-   * The table without the rows of an earlier state, since which nothing may have been deleted. Unlike
-   * {@link #since}, it has an exact count.
+   * The table without the rows of an earlier state, since which nothing may have been deleted.
+   * Unlike {@link #since}, it has an exact count.
    */
   public Table without(Table earlier) {
     Preconditions.checkArgument(deletions == earlier.deletions, "rows were deleted meanwhile");

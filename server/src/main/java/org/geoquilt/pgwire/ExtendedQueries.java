@@ -114,27 +114,38 @@ final class ExtendedQueries {
     }
   }
 
-  /** Returns whether it has committed a transaction. */
-  boolean execute(FrontendMessage message, Consumer<UnsentResult> unsent) throws IOException {
+  /** Returns the command that a Bind, Describe or Execute names, unless that is a cursor. */
+  Optional<Command> commandOf(int type, FrontendMessage message) {
+    boolean isStatement = type == 'B' || (type == 'D' && isOfStatement(message));
+    if (type == 'B') {
+      String _ = message.string();
+    }
+    String name = message.string();
+    return isStatement
+        ? Optional.ofNullable(statements.get(name)).map(PreparedCommand::command)
+        : findPortal(name).map(Portal::command);
+  }
+
+  void execute(FrontendMessage message, Consumer<UnsentResult> unsent) throws IOException {
     String name = message.string();
     int maxRows = message.integer();
     message.requireEnd();
     long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
     if (session.hasCursor(name)) {
       fetch(name, limit);
-      return false;
+      return;
     }
     Portal portal = portal(name);
     String tag = portal.execute(limit, input, writer);
     writer.endExecution(tag);
     portal.takeUnsentResult().ifPresent(unsent);
-    return "COMMIT".equals(tag);
   }
 
-  /** Serves an Execute that names a declared cursor. */
+  /** Serves an Execute that names a declared cursor. As in PostgreSQL, it ignores BINARY. */
   private void fetch(String cursor, long limit) {
     Statement.Fetch fetch = new Statement.Fetch(cursor, limit, false, false);
-    try (Portal portal = new Portal(session, new Command(fetch, "FETCH"))) {
+    try (Portal portal =
+        new Portal(session, new Command(fetch, "FETCH"), List.of(), FormatCodes.TEXT, null)) {
       String tag = portal.execute(limit, input, writer);
       writer.endExecution(tag == null ? null : tag.replace("FETCH", "SELECT"));
     }

@@ -58,6 +58,11 @@ final class FrontendMessage {
     return new FrontendMessage(body, null);
   }
 
+  /** Returns a message with the same body, whose reading does not advance this one. */
+  FrontendMessage copy() {
+    return new FrontendMessage(body.array(), refusal);
+  }
+
   int size() {
     return body.capacity();
   }

@@ -60,6 +60,10 @@ final class Portal implements AutoCloseable {
     this.formats = formats;
   }
 
+  Command command() {
+    return command;
+  }
+
   /** Counts it against its user until it is closed, and its decoded values until it starts. */
   void count(long messageBytes) {
     SessionMemory memory = session.memory();
@@ -212,6 +216,7 @@ final class Portal implements AutoCloseable {
       session.checkpoint();
     }
     cursor.countAsSuspended(session.memory());
+    session.noteRowsSent();
     return count == maxRows ? null : rows.tag().apply(count);
   }
 

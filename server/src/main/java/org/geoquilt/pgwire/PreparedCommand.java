@@ -84,6 +84,10 @@ final class PreparedCommand {
     return call;
   }
 
+  Command command() {
+    return command;
+  }
+
   /** Binds the values of some SQL expressions. */
   Portal execute(List<String> values, FormatCodes resultFormats) {
     session.expect(command);

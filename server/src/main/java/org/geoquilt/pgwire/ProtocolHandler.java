@@ -46,7 +46,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   private final MessageWriter writer;
   private final Session session;
   private final Runnable hangUpSoon;
-  private final Supplier<Optional<String>> whyLeave;
+  private final TransactionGate gate;
   private final StatementObserver activity;
   private final ExtendedQueries extended;
 
@@ -55,17 +55,6 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   /** Whether it waits for the client with no statement begun and no transaction open. */
   private boolean idle;
-
-  private boolean dismissed;
-
-  /**
-   * Why a transaction was refused, after which the next one ends the connection. The first error is
-   * not fatal, because psycopg loses the code of an error that the end of the stream follows.
-   */
-  private Optional<String> sentAway = Optional.empty();
-
-  /** Whether the client has not yet been told that it may go on after its COMMIT. */
-  private boolean justCommitted;
 
   /** The result of the last statement, if it changed rows and only its commit has followed. */
   private Optional<UnsentResult> unsent = Optional.empty();
@@ -81,7 +70,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       Supplier<Optional<String>> whyLeave) {
     this.writer = writer;
     this.hangUpSoon = hangUpSoon;
-    this.whyLeave = whyLeave;
+    this.gate = new TransactionGate(whyLeave);
     this.activity = services.activity();
     this.session = new Session(services, access, parameters, peer, this);
     this.reader = new MessageReader(socket, writer::probe, session::disconnect);
@@ -97,17 +86,21 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     try {
       converse();
     } catch (SqlException fatal) {
-      // A driver would report it as the failure of the COMMIT. A lost connection leaves that open.
-      if (!justCommitted) {
+      if (!gate.isTidying()) {
         throw fatal;
       }
+      // A driver would report an error as the failure of its commit, but raises no warning.
+      noticeAtOnce(new Notice(Notice.Severity.WARNING, fatal.state(), fatal.getMessage()));
     }
   }
 
   private void converse() throws IOException {
     try {
       answerAll();
-      leaveIdleness();
+      session.throwIfTerminated();
+      if (idle) {
+        gate.throwIfDismissed();
+      }
     } catch (EOFException cutShort) {
       session.throwIfTerminated();
       throw cutShort;
@@ -134,72 +127,46 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
         continue;
       }
       if (type == 'S' || !skipping) {
-        boolean wasIdle = leaveIdleness();
-        sentAway = wasIdle ? whyLeave.get() : sentAway;
-        answer(type, length, sentAway.filter(_ -> wasIdle));
+        answer(type, length);
       } else {
         input.skipNBytes(length);
       }
     }
   }
 
-  /** Ends the conversation if it is idle, and otherwise when it next is. For any thread. */
+  /** Refuses further transactions, and ends the conversation if it rests. For any thread. */
   synchronized void dismiss() {
-    dismissed = true;
-    if (idle) {
+    if (gate.dismiss() && idle) {
       reader.end();
     }
   }
 
-  /** Returns whether it was idle. */
-  private synchronized boolean leaveIdleness() {
-    session.throwIfTerminated();
-    Optional<String> unfit = dismissed ? Optional.of("stopping") : sentAway;
-    if (idle && unfit.isPresent()) {
-      throw new SqlException(
-          dismissed ? SqlState.ADMIN_SHUTDOWN : SqlState.UNAVAILABLE,
-          "terminating connection because the gateway is " + unfit.get(),
-          "Connect to another. Nothing that is still unanswered has been run.",
-          null);
-    }
-    boolean wasIdle = idle;
-    idle = false;
-    return wasIdle;
-  }
-
-  private void answer(int type, int length, Optional<String> refusal) throws IOException {
+  private void answer(int type, int length) throws IOException {
     boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+    synchronized (this) {
+      idle = false;
+    }
     WriteTimeline.resume();
     skipping = false;
     unsent = unsent.filter(_ -> type == 'S');
     try (HeapGuard guard = new HeapGuard()) {
       FrontendMessage message = receive(length);
-      if (refusal.isPresent()) {
-        throw new SqlException(
-            SqlState.UNAVAILABLE, "this gateway is " + refusal.get(), "Connect to another.", null);
-      }
-      if (runsAnything(type)) {
-        beginWork();
+      if (gate.isWorking() || length > Housekeeping.MAX_BYTES || holdsWork(type, message.copy())) {
+        gate.admitWork();
       } else {
-        bePatient();
+        gate.beginTidying();
       }
+      session.throwIfTerminated();
+      if (gate.isWorking() && runsAnything(type)) {
+        session.beginWork();
+      }
+      bePatient();
       guard.expect(COPIES * message.size());
       dispatch(type, message);
     } catch (UncheckedIOException broken) {
       throw broken.getCause();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      if (failure instanceof SqlException unknown
-          && unknown.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-        // Any other error in its place, or after it, would say that nothing is stored.
-        justCommitted = true;
-      } else {
-        session.throwIfTerminated();
-      }
-      SqlException error = ClientErrors.explain(failure, activity);
-      if (error.state() == SqlState.INVALID_AUTHORIZATION) {
-        throw error;
-      }
-      writer.error(session.fail(error));
+      report(failure);
       skipping = !endsCycle;
       writer.flush();
     } finally {
@@ -214,10 +181,39 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     WriteTimeline.suspend(endsCycle && session.status() == TransactionStatus.IDLE);
   }
 
-  /**
-   * The other messages wait for no turn, and cannot be cancelled: a driver would take their failure
-   * for that of the COMMIT before them.
-   */
+  /** Tells the client of a failure, or throws it if the connection must end. */
+  private void report(Throwable failure) {
+    SqlException error = ClientErrors.explain(failure, activity);
+    if (error.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+      // Any other error in its place, or after it, would say that nothing is stored.
+      gate.beginTidying();
+    } else {
+      session.throwIfTerminated();
+      if (gate.isFatal(error)) {
+        throw error;
+      }
+    }
+    writer.error(session.fail(error));
+  }
+
+  /** Whether a message names any statement but {@link Housekeeping}. A malformed one does. */
+  private boolean holdsWork(int type, FrontendMessage message) {
+    try {
+      return switch (type) {
+        case 'S', 'H', 'C' -> false;
+        case 'Q' -> !Housekeeping.coversAll(message.string());
+        case 'P' -> {
+          String _ = message.string();
+          yield !Housekeeping.coversAll(message.string());
+        }
+        default -> extended.commandOf(type, message).filter(Housekeeping::covers).isEmpty();
+      };
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+
+  /** The other messages, like all that is no work, wait for no turn and cannot be cancelled. */
   private boolean runsAnything(int type) {
     return type == 'S' ? session.hasImplicitChanges() : type != 'H' && type != 'C';
   }
@@ -230,6 +226,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       }
     } catch (SqlException refused) {
       input.skipNBytes(length);
+      gate.admitWork();
       throw refused;
     }
     return FrontendMessage.readBody(input, length);
@@ -241,7 +238,7 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
       case 'P' -> extended.parse(message);
       case 'B' -> extended.bind(message);
       case 'D' -> extended.describe(message);
-      case 'E' -> justCommitted = extended.execute(message, result -> unsent = Optional.of(result));
+      case 'E' -> extended.execute(message, result -> unsent = Optional.of(result));
       case 'C' -> extended.close(message);
       case 'H' -> writer.flush();
       case 'S' -> session.endImplicitTransaction();
@@ -252,10 +249,13 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
 
   private void simpleQuery(String text) throws IOException {
     extended.forgetUnnamed();
+    boolean holdsWork = gate.isWorking();
     List<Command> commands = session.parse(text);
     for (int i = 0; i < commands.size(); i++) {
-      if (i > 0) {
-        beginWork();
+      if (i > 0 && holdsWork && (gate.isWorking() || !Housekeeping.covers(commands.get(i)))) {
+        gate.admitWork();
+        session.beginWork();
+        bePatient();
       }
       unsent = Optional.empty();
       String tag;
@@ -272,12 +272,6 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
     }
   }
 
-  private void beginWork() {
-    justCommitted = false;
-    session.beginWork();
-    bePatient();
-  }
-
   private void bePatient() {
     Duration limit = session.clientTimeout(idle);
     reader.setPatience(limit);
@@ -285,9 +279,11 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   }
 
   private void ready() throws IOException {
-    justCommitted = false;
     synchronized (this) {
       idle = session.status() == TransactionStatus.IDLE;
+      if (idle) {
+        gate.noteIdle();
+      }
     }
     bePatient();
     writer.ready(session.takeChangedSettings(), session.status());
@@ -343,6 +339,16 @@ final class ProtocolHandler implements SessionListener, AutoCloseable {
   @Override
   public void closePortal(String name) {
     extended.closePortal(name);
+  }
+
+  @Override
+  public void closePortals() {
+    extended.closePortals();
+  }
+
+  @Override
+  public void changesStored() {
+    gate.beginTidying();
   }
 
   @Override

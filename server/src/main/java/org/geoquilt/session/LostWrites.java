@@ -16,12 +16,15 @@ import org.geoquilt.sql.statement.Statement;
  * loss is forgotten only at a BEGIN. A write for which the client has set no savepoint ends the
  * refusals too, but only until a SAVEPOINT shows that it still takes the block for open.
  *
- * <p>A pooler hands the connection to other clients. Only their {@code application_name} can tell
- * them apart, so the loss counts under no other.
+ * <p>A pooler hands the connection to other clients. So the ROLLBACK of a block without savepoints,
+ * which is how programs end a failed one, ends the refusals in the same way. Otherwise only their
+ * {@code application_name} can tell clients apart, and the loss counts under no other.
  */
 final class LostWrites {
   /** Whether the client has sent a write in the transaction at hand, whatever then came of it. */
   private boolean sentWrite;
+
+  private boolean sentSavepoint;
 
   /** The first error of that transaction. Only its message, since a cause may quote any amount. */
   private String error;
@@ -82,7 +85,15 @@ final class LostWrites {
       remember(error);
     }
     sentWrite = false;
+    sentSavepoint = false;
     error = null;
+  }
+
+  /** Does the same for a transaction that the client itself ends with ROLLBACK. */
+  void noteRollback(boolean failedBlock) {
+    boolean knowsOfLoss = failedBlock && !sentSavepoint;
+    endTransaction(failedBlock);
+    belief = knowsOfLoss ? Belief.ENDED : belief;
   }
 
   /** Says that the COMMIT of a block with writes has failed, and has stored nothing. */
@@ -97,6 +108,7 @@ final class LostWrites {
   }
 
   void noteSavepoint() {
+    sentSavepoint = true;
     belief = Belief.OPEN;
   }
 

@@ -312,6 +312,11 @@ public final class Session implements Backend.Target, AutoCloseable {
     return cursors.isDeclared(cursor);
   }
 
+  /** Says that a result has sent all the rows that its client has asked for so far. */
+  public void noteRowsSent() {
+    cursors.noteRowsSent();
+  }
+
   public void closeCursor(String cursor) {
     cursors.closeIfOpen(cursor);
   }

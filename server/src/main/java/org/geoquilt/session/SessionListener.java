@@ -27,6 +27,9 @@ public interface SessionListener extends Portals {
    */
   void transactionEnded();
 
+  /** A transaction has committed changes, so no error may now say that it has failed. */
+  default void changesStored() {}
+
   /**
    * Puts another result in place of the last statement's, which the commit has run again. Returns
    * false if the client may have seen any of the first.

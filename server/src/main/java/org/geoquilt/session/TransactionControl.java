@@ -196,7 +196,8 @@ final class TransactionControl {
   /** See {@link LostWrites} for the answer of a COMMIT that stores nothing. */
   StatementResult commitBlock() {
     if (status == TransactionStatus.FAILED) {
-      StatementResult rolledBack = rollBackBlock();
+      lostWrites.endTransaction(true);
+      StatementResult rolledBack = endBlock(false);
       lostWrites.checkCanCommit();
       return rolledBack;
     }
@@ -213,7 +214,7 @@ final class TransactionControl {
   }
 
   StatementResult rollBackBlock() {
-    lostWrites.endTransaction(status == TransactionStatus.FAILED);
+    lostWrites.noteRollback(status == TransactionStatus.FAILED);
     return endBlock(false);
   }
 
@@ -270,7 +271,11 @@ final class TransactionControl {
           cancellation.check();
         }
         cursors.materialise(cancellation::check);
+        boolean stores = ending.hasChanges();
         restarting.commit();
+        if (stores) {
+          client.changesStored();
+        }
         listedWrites.noteCommit();
       }
       cursors.endTransaction(true);

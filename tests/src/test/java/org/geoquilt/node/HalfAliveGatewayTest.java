@@ -4,16 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.node.TestCluster.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import com.google.common.net.HostAndPort;
-import java.net.InetSocketAddress;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Optional;
-import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.session.SqlClient;
-import org.geoquilt.storage.disk.LocalFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -28,35 +23,22 @@ class HalfAliveGatewayTest {
   private static final String OPEN_LOAD =
       "BEGIN; INSERT INTO numbers SELECT generate_series(1, 50000)";
 
-  private final TestCluster cluster = new TestCluster(1);
-  private final int port = FreePorts.take(1);
+  private ProxiedGateway proxied;
+  private TestCluster cluster;
   private TcpProxy toCatalog;
   private TcpProxy toWorker;
   private Node gateway;
 
   @BeforeEach
   void startProxies() throws Exception {
-    toCatalog = new TcpProxy(HostAndPort.fromString(cluster.ensemble().server(1)));
-    toWorker = new TcpProxy(cluster.node("worker-1").address());
+    proxied = new ProxiedGateway();
+    cluster = proxied.cluster;
+    toCatalog = proxied.toCatalog;
+    toWorker = proxied.toWorker;
   }
 
   private void startGateway(String catalog) throws SQLException {
-    InetSocketAddress address = FreePorts.onLoopback(FreePorts.take(1));
-    gateway =
-        new Node(
-            new NodeOptions(
-                "gateway-1",
-                cluster.directory("gateway-1"),
-                address,
-                HostAndPort.fromParts("127.0.0.1", address.getPort()),
-                "localhost",
-                catalog,
-                Optional.empty(),
-                Relocation.NONE),
-            peer ->
-                peer.role() == Member.Role.WORKER ? toWorker.address().toString() : peer.address(),
-            LocalFile::new);
-    Gateway.start(gateway, FreePorts.onLoopback(port), Optional.empty());
+    gateway = proxied.start(catalog);
     try (SqlClient client = connect()) {
       client.run("CREATE TABLE numbers (n integer); INSERT INTO numbers VALUES (0)");
     }
@@ -64,15 +46,11 @@ class HalfAliveGatewayTest {
 
   @AfterEach
   void stop() throws Exception {
-    toCatalog.heal();
-    gateway.close();
-    toCatalog.close();
-    toWorker.close();
-    cluster.close();
+    proxied.close();
   }
 
   private SqlClient connect() throws SQLException {
-    return new SqlClient(DriverManager.getConnection(TestCluster.urlOf(port)));
+    return new SqlClient(DriverManager.getConnection(TestCluster.urlOf(proxied.port)));
   }
 
   private void awaitReadiness(String page) {

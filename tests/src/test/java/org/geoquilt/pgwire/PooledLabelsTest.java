@@ -2,17 +2,13 @@ package org.geoquilt.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.geoquilt.KnownBug;
-import org.geoquilt.node.FreePorts;
 import org.geoquilt.node.TestCluster;
+import org.geoquilt.peers.Pooler;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,21 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Load labels behind PgBouncer, whose clients here all share one connection to the gateway. */
 @Tag("peers")
 class PooledLabelsTest {
-  private static final String CONFIGURATION =
-      """
-      [databases]
-      atlas = host=127.0.0.1 port=%d
-      [pgbouncer]
-      listen_addr = 127.0.0.1
-      listen_port = %d
-      unix_socket_dir =
-      auth_type = scram-sha-256
-      auth_file = users
-      pool_mode = %s
-      default_pool_size = 1
-      ignore_startup_parameters = extra_float_digits
-      """;
-
   @TempDir private Path directory;
 
   @ParameterizedTest
@@ -59,7 +40,6 @@ class PooledLabelsTest {
   }
 
   @Test
-  @KnownBug(name = "failed-commit-is-repeated-behind-a-pooler", failsWith = "40000")
   void testLostBlockDoesNotFailTheCommitOfTheNextClient() throws Exception {
     List<String> stored =
         rowsAfter(
@@ -77,28 +57,12 @@ class PooledLabelsTest {
         SqlClient direct = new SqlClient(cluster.connect())) {
       direct.run("CREATE USER ann PASSWORD 'secret' IN ROLE loader");
       direct.run("CREATE TABLE t (n int NOT NULL)");
-      int port = FreePorts.take(1);
-      Process pooler = startPooler(CONFIGURATION.formatted(cluster.port(1), port, mode));
-      try {
-        TestCluster.await(() -> send(port, "SELECT 1").isEmpty());
-        clients.accept(port);
-      } finally {
-        pooler.destroyForcibly().waitFor();
+      try (Pooler pooler = new Pooler(directory, cluster.port(1), mode, 1)) {
+        TestCluster.await(() -> send(pooler.port(), "SELECT 1").isEmpty());
+        clients.accept(pooler.port());
       }
       return direct.run("SELECT n FROM t ORDER BY n");
     }
-  }
-
-  private Process startPooler(String configuration) throws Exception {
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-    Files.writeString(directory.resolve("users"), "\"ann\" \"secret\"\n");
-    Files.writeString(directory.resolve("pgbouncer.ini"), configuration);
-    List<String> command = new ArrayList<>(List.of("/usr/sbin/pgbouncer", "-q", "pgbouncer.ini"));
-    // PgBouncer refuses to run as root.
-    if (System.getProperty("user.name").equals("root")) {
-      command.addAll(1, List.of("-u", "nobody"));
-    }
-    return new ProcessBuilder(command).directory(directory.toFile()).start();
   }
 
   /** Sends SQL as a new client, and returns the SQLSTATE of its error, or else an empty text. */

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
@@ -50,6 +51,41 @@ class SharedNamesTest {
       assertThat(client.message('E', "c", 2).sync()).containsExactly("6", "7");
       assertThat(client.execute("c").sync()).containsExactly("8", "9", "SELECT 2");
       assertThat(client.open("c", NUMBERS).sync()).containsExactly("42P03");
+    }
+  }
+
+  @Test
+  void testCursorOutlivesARollbackAfterAFetchThatWasReadInPart() throws SQLException, IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    try (BareClient client = new BareClient(CLUSTER.url(1))) {
+      client.query("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 200000)");
+      int position = 0;
+      for (int round = 0; round < 12; round++) {
+        int count = random.nextBoolean() ? 1 : random.nextInt(1, 15_000);
+        assertThat(client.open("", "FETCH " + count + " c").message('E', "", 1).sync())
+            .containsExactly(String.valueOf(position + 1));
+        position += count;
+        client.query(round < 6 ? "SAVEPOINT s; ROLLBACK TO s" : round == 6 ? "COMMIT" : "ROLLBACK");
+      }
+    }
+  }
+
+  @Test
+  void testCloseAllClosesPortals() throws SQLException, IOException {
+    try (BareClient client = new BareClient(CLUSTER.url(1))) {
+      client.query("BEGIN");
+      client.open("p", NUMBERS).sync();
+      assertThat(client.open("", "CLOSE ALL").execute("").execute("p").sync())
+          .containsExactly("CLOSE CURSOR", "34000");
+    }
+  }
+
+  @Test
+  void testExecuteOfABinaryCursorSendsText() throws SQLException, IOException {
+    try (BareClient client = new BareClient(CLUSTER.url(1))) {
+      client.query("BEGIN; DECLARE c BINARY CURSOR FOR " + NUMBERS);
+      assertThat(client.message('E', "c", 1).sync()).containsExactly("1");
+      assertThat(client.query("FETCH c")).containsExactly("\0\0\0\2", "FETCH 1");
     }
   }
 

@@ -183,6 +183,18 @@ class CommitAnswersTest {
     assertThat(ann.failure("COMMIT")).isEqualTo("40000");
   }
 
+  @Test
+  void testRollbackOfABlockWithoutSavepointsEndsItsLoss() throws SQLException {
+    ann.run("BEGIN");
+    assertThat(ann.failure("INSERT INTO nests VALUES (NULL, NULL)")).isEqualTo("23502");
+    ann.run("ROLLBACK");
+    ann.run("COMMIT");
+
+    // This client shows that it takes the block for open.
+    assertThat(ann.failure("SAVEPOINT s")).isEqualTo("25P01");
+    assertThat(ann.failure("COMMIT")).isEqualTo("40000");
+  }
+
   /** This is all that the server sees of two clients of one application behind a pooler. */
   @Test
   @KnownBug(name = "failed-commit-is-repeated-behind-a-pooler", failsWith = "an earlier error")

@@ -1,14 +1,14 @@
 package org.geoquilt.session;
 
-import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.metadata.lease.Lease;
-import org.geoquilt.metadata.version.CatalogChange;
-import org.geoquilt.catalog.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 
 import java.sql.SQLException;
 import java.util.SplittableRandom;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,8 @@ class RowCountsTest {
 
       ann.run(block);
       bob.run("UPDATE nests SET seen = 10 WHERE id = 1");
-      assertThat(ann.failure("UPDATE nests SET seen = 100 WHERE id = 1; COMMIT")).isEqualTo("40001");
+      assertThat(ann.failure("UPDATE nests SET seen = 100 WHERE id = 1; COMMIT"))
+          .isEqualTo("40001");
       assertThat(bob.run("SELECT seen FROM nests WHERE id = 1")).containsExactly("10");
       ann.run("ROLLBACK; DROP TABLE nests");
     }
@@ -92,7 +93,8 @@ class RowCountsTest {
 
   private static void change(SqlClient client, String table, SplittableRandom random)
       throws SQLException {
-    String statement = random.nextBoolean() ? "DELETE FROM " + table : "UPDATE " + table + " SET seen = 1";
+    String statement =
+        random.nextBoolean() ? "DELETE FROM " + table : "UPDATE " + table + " SET seen = 1";
     client.run(statement + " WHERE id % 5 = " + random.nextInt(7));
   }
 

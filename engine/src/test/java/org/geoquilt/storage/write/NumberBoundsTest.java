@@ -1,19 +1,5 @@
 package org.geoquilt.storage.write;
 
-import org.geoquilt.storage.format.Numbers;
-import org.geoquilt.storage.format.NumberPacking;
-import org.geoquilt.storage.format.SegmentFields;
-import org.geoquilt.storage.Segment;
-import org.geoquilt.storage.PackedColumn;
-import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.data.type.Column;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.tiling.sampling.Sampler;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.LongVector;
-import org.geoquilt.storage.PartIdentity;
-import org.geoquilt.geometry.KeyRanges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -23,6 +9,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.geoquilt.data.type.Column;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.LongVector;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.storage.PackedColumn;
+import org.geoquilt.storage.PartIdentity;
+import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.NumberPacking;
+import org.geoquilt.storage.format.Numbers;
+import org.geoquilt.storage.format.SegmentFields;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -77,7 +77,8 @@ class NumberBoundsTest {
     PackedColumn.Lanes lanes = segment.packed(0).values();
     long[] values = new long[ROWS];
     lanes.copy(0, ROWS, values, 0);
-    assertThat(values).containsExactlyInAnyOrder(Arrays.stream(OFFSETS).map(n -> n + FIRST).toArray());
+    assertThat(values)
+        .containsExactlyInAnyOrder(Arrays.stream(OFFSETS).map(n -> n + FIRST).toArray());
     assertThat(Arrays.stream(values))
         .allMatch(value -> lanes.least() <= value && value <= lanes.greatest());
   }
@@ -91,7 +92,8 @@ class NumberBoundsTest {
           out ->
               sorter
                   .runs()
-                  .merge(PartIdentity.outsideAnyCluster(1), KeyRanges.ALL, numbering, out, () -> {}));
+                  .merge(
+                      PartIdentity.outsideAnyCluster(1), KeyRanges.ALL, numbering, out, () -> {}));
     }
   }
 }

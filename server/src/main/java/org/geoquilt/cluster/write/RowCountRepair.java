@@ -1,8 +1,5 @@
 package org.geoquilt.cluster.write;
 
-import org.geoquilt.metadata.SnapshotPin;
-import org.geoquilt.metadata.label.LoadRequest;
-import org.geoquilt.metadata.version.CatalogChange;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +9,9 @@ import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.search.LoadQueries;
 import org.geoquilt.cluster.write.search.RowSearch;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.SnapshotPin;
+import org.geoquilt.metadata.label.LoadRequest;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

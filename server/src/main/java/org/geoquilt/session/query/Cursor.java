@@ -5,6 +5,8 @@ import org.geoquilt.cluster.gateway.Query;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.session.state.SessionMemory;
 import org.geoquilt.session.statement.LazySource;
 
@@ -23,6 +25,9 @@ public final class Cursor implements AutoCloseable {
 
   /** Ends with the current row. Null before the first and after the last. */
   private Batch lastRead;
+
+  /** The last FETCH, whose client may have left some of its rows unread. */
+  private Fetch lastFetch;
 
   /** One that only moves forwards. */
   public Cursor(BatchSource source) {
@@ -47,6 +52,40 @@ public final class Cursor implements AutoCloseable {
         return rows;
       }
     };
+  }
+
+  /**
+   * Returns the rows of a FETCH. In PostgreSQL a FETCH moves the cursor all the way, however few of
+   * its rows the client asks for, so this one first passes what the last has left unread.
+   */
+  BatchSource inTurn(BatchSource rows) {
+    return new Fetch(rows);
+  }
+
+  private final class Fetch implements BatchSource {
+    private final BatchSource rows;
+    private boolean begun;
+    private boolean isOvertaken;
+
+    Fetch(BatchSource rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public Batch next() {
+      if (isOvertaken) {
+        throw SqlException.unsupported("reading on in a FETCH after a later one of its cursor");
+      }
+      if (!begun && lastFetch != null) {
+        while (lastFetch.rows.next() != null) {
+          lastFetch.isOvertaken = true;
+          Checkpoint.poll();
+        }
+      }
+      lastFetch = begun ? lastFetch : this;
+      begun = true;
+      return rows.next();
+    }
   }
 
   /** The row of this number, if there is one. The first has 1, and 0 is before it. */
@@ -125,6 +164,7 @@ public final class Cursor implements AutoCloseable {
 
   @Override
   public void close() {
+    lastFetch = null;
     replay.close();
     closeSource();
   }

@@ -45,7 +45,7 @@ public final class Cursors {
   private final SessionMemory memory;
   private final Portals portals;
 
-  /** The cursor of a FETCH that has not reached its end. */
+  /** The cursor from which a FETCH has taken rows that its client may never get. */
   private String interrupted;
 
   public Cursors(SessionMemory memory, Portals portals) {
@@ -107,7 +107,7 @@ public final class Cursors {
 
   private StatementResult fetch(
       Statement.Fetch fetch, Cursor cursor, StatementDescription shown, boolean binary) {
-    BatchSource wanted = wanted(fetch, cursor);
+    BatchSource wanted = cursor.inTurn(wanted(fetch, cursor));
     BatchSource rows =
         () -> {
           interrupted = fetch.cursor();
@@ -139,9 +139,16 @@ public final class Cursors {
     return portals.findPortal(name).map(Portals.Open::rows).orElseGet(() -> named(name).rows());
   }
 
-  /** Closes one cursor, or all if the name is null. */
+  /** Says that a FETCH has succeeded so far, though its client may never ask for its end. */
+  public void noteRowsSent() {
+    interrupted = null;
+  }
+
+  /** Closes one cursor or portal, or all if the name is null. */
   public void close(String name) {
-    if (name != null && portals.hasPortal(name)) {
+    if (name == null) {
+      portals.closePortals();
+    } else if (portals.hasPortal(name)) {
       portals.closePortal(name);
       return;
     }

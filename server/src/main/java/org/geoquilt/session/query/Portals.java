@@ -24,4 +24,6 @@ public interface Portals {
   }
 
   default void closePortal(String name) {}
+
+  default void closePortals() {}
 }

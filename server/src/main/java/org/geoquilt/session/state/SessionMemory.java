@@ -1,11 +1,11 @@
 package org.geoquilt.session.state;
 
-import org.geoquilt.cluster.write.load.LoadMemory;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.geoquilt.cluster.write.load.LoadMemory;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;

@@ -1,5 +1,12 @@
 package org.geoquilt.cluster.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
@@ -15,13 +22,6 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,7 +55,9 @@ class JoinedTileTest implements Replicas {
         new FailureDetector(catalog.members(), fanOut, Duration.ofDays(1), () -> 0);
     Lease term = catalog.tryLead("controller").orElseThrow();
 
-    assertThat(new TileMover(catalog, term, fanOut, detector, _ -> {}).move(JOINED, CopyRate.UNLIMITED))
+    assertThat(
+            new TileMover(catalog, term, fanOut, detector, _ -> {})
+                .move(JOINED, CopyRate.UNLIMITED))
         .isTrue();
 
     assertThat(IntStream.of(fanOut.reports().healthyReplicas(catalog.latest())))

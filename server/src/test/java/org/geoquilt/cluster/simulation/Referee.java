@@ -187,7 +187,8 @@ final class Referee {
 
   private void checkCount() {
     require(
-        head.tables().stream().mapToLong(Table::rows).sum() == valuesAt.lastEntry().getValue().size(),
+        head.tables().stream().mapToLong(Table::rows).sum()
+            == valuesAt.lastEntry().getValue().size(),
         "the catalog's count differs from the rows that the committed loads left");
   }
 

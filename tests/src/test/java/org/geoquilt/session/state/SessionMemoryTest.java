@@ -1,7 +1,5 @@
 package org.geoquilt.session.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.geoquilt.cluster.write.load.LoadMemory;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.geoquilt.cluster.write.load.LoadMemory;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.pgwire.BareClient;
 import org.geoquilt.session.SqlClient;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a session makes its gateway keep counts against its user. */

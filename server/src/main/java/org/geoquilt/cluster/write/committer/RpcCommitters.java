@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.geoquilt.cluster.health.GatewayMonitor;
 import org.geoquilt.cluster.lock.CommitterElection;
@@ -52,7 +51,9 @@ public final class RpcCommitters implements Committers {
   /** A turn whose end is lost lasts until its time is up. */
   private static final Duration END_LIMIT = Duration.ofSeconds(10);
 
-  /** One user's loads without a verdict may take this much, at this gateway and at the committer. */
+  /**
+   * One user's loads without a verdict may take this much, at this gateway and at the committer.
+   */
   private static final int BYTES_OF_A_USER =
       Math.clamp(Runtime.getRuntime().maxMemory() / 64, LoadAllowance.MOVING_BYTES, 64 << 20);
 

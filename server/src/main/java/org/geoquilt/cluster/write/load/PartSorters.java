@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write.load;
 
-import java.util.function.LongSupplier;
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.cluster.write.quorum.StagedPart;
 import org.geoquilt.data.vector.Batch;
@@ -45,7 +45,9 @@ public final class PartSorters implements AutoCloseable {
   /** The rest of a larger load is one part, since each is a segment on every worker. */
   private static final int MOST_PARTS_SEALED_AHEAD = 4;
 
-  /** Where memory is scarce, a load that buffers more than this spills it, whatever its share is. */
+  /**
+   * Where memory is scarce, a load that buffers more than this spills it, whatever its share is.
+   */
   private static final long LEAST_SPILL_BYTES = 128 << 10;
 
   private final Catalog catalog;
@@ -110,7 +112,9 @@ public final class PartSorters implements AutoCloseable {
   private void chargeAtMost(long limit) {
     long ofLogs = logged == null ? 0 : logged.heapBytes();
     long bytes =
-        Math.min(limit, bufferedBytes() + ofLogs + Math.max(unsorted.heapBytes(), unsketchedBytes.getAsLong()));
+        Math.min(
+            limit,
+            bufferedBytes() + ofLogs + Math.max(unsorted.heapBytes(), unsketchedBytes.getAsLong()));
     memory.resize(bytes);
     chargedBytes = bytes;
   }

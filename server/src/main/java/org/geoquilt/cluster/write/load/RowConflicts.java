@@ -1,25 +1,19 @@
 package org.geoquilt.cluster.write.load;
 
-import org.geoquilt.cluster.write.search.RowSearch;
 import java.util.List;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.search.LoadQueries;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.cluster.write.search.RowSearch;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Plan;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Scan;
 
 /**
  * First committer wins, row by row: a load may commit only if every row that its tombstones name is
  * still there. An UPDATE deletes the old row, so this covers updates too.
  *
- * <p>The other load's tombstones cannot always be compared, since a merge may have applied them.
- * So one version is scanned with and without the load's tombstones. If each names a live row, the
+ * <p>The other load's tombstones cannot always be compared, since a merge may have applied them. So
+ * one version is scanned with and without the load's tombstones. If each names a live row, the
  * scans differ by exactly their number. If one names a row that is gone, however it went, they
  * differ by less. The catalog's count of the table takes no part in this, since an error in it
  * would hide as many conflicts.

@@ -1,11 +1,11 @@
 package org.geoquilt.cluster.write.search;
 
-import org.geoquilt.catalog.PastSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
