@@ -165,7 +165,7 @@ def _follows_doubt(moment: Event, events: Events) -> bool:
 
 
 def _may_have_expired(read: Event, events: Events) -> bool:
-    """History gives way to workers' full disks, and a wrong clock at a gateway or coordinator makes it look old."""
+    """History gives way to workers' full disks."""
     moments = [moment for moment in answered(events["moment"]) if moment["result"]["version"] == read.get("version")]
     if moments and is_old_enough(events["run"][0], read, moments):
         return True
@@ -173,4 +173,4 @@ def _may_have_expired(read: Event, events: Events) -> bool:
 
 
 def costs_history(fault: Event) -> bool:
-    return fault["name"] in (["jump_clock"] if fault["node"] in GATEWAYS else ["fill_disk", "cramp_disk"])
+    return fault["node"] not in GATEWAYS and fault["name"] in ["fill_disk", "cramp_disk"]

@@ -12,11 +12,12 @@ import org.geoquilt.tiling.Layout;
 /**
  * Every schema and relation, and where the rows are, at one version of the catalog.
  *
- * @param committedAt by the clock of the node that wrote the version, but never before the time of
- *     an earlier version. It is the epoch if the release that wrote it recorded no times
+ * @param committedAt by the clock of the node that wrote the version. It is the epoch if the
+ *     release that wrote it recorded no times
  * @param history what is kept of earlier versions
  * @param rightsSince the first version of which history knows who could read what
- * @param timeline how many forced recoveries came before. Each may give versions' numbers out again
+ * @param timeline how many forced recoveries came before. Each may give a few versions' numbers out
+ *     again, and those of earlier releases any
  */
 public record Snapshot(
     long version,

@@ -11,8 +11,8 @@ import org.geoquilt.storage.layer.ChangeLog;
  * The rows by which two versions of a table differ. A row is what one INSERT or UPDATE wrote, so no
  * values are compared. See journal/what-is-new.md.
  *
- * @param before the table at the earlier version, unless it is younger. If its name then meant
- *     another table, this is that one
+ * @param before the table at the earlier version, unless it is younger, or was empty and has been
+ *     rewritten. If its name then meant another table, this is that one
  * @param after the table at the later version
  */
 public record TableDifference(
@@ -47,10 +47,13 @@ public record TableDifference(
               .formatted(after.name(), since.version()));
     }
     TableDifference difference = new TableDifference(since, until, before, after);
-    if (before.isPresent() && !difference.isComparable(before.get())) {
-      throw difference.unclear();
+    if (before.isEmpty() || difference.isComparable(before.get())) {
+      return difference;
+    } else if (before.get().storesRows() && before.get().log().isEmpty()) {
+      // It had no rows, so all are new, however it has been rewritten since.
+      return new TableDifference(since, until, Optional.empty(), after);
     }
-    return difference;
+    throw difference.unclear();
   }
 
   /** A change of columns that copies the rows makes all of them look new, though none is. */
@@ -77,7 +80,8 @@ public record TableDifference(
         null);
   }
 
-  private boolean isOneTable() {
+  /** Whether the earlier version had this very table. */
+  public boolean isOneTable() {
     return before.filter(earlier -> earlier.oid() == after.oid()).isPresent();
   }
 
@@ -111,11 +115,13 @@ public record TableDifference(
       ChangeLog removed = log.removedSince(since.version());
       Table totals = since.withRows(earlier).withColumns(after.columns(), after.columnIds());
       return new Rows(since, table, reading(totals, removed), Optional.empty());
-    } else if (earlier.columns().size() != after.columns().size()) {
-      throw unclear();
     }
     // A truncation removes every row, but for those of the loads that committed while it was open.
     Table all = since.withRows(earlier);
+    if (isOneTable()) {
+      all =
+          all.withColumns(after.columns(), after.columnIds()).withAddedColumns(log.addedColumns());
+    }
     boolean spared = isOneTable() && log.floor() < all.log().version();
     return new Rows(since, table, all, Optional.of(now).filter(_ -> spared));
   }

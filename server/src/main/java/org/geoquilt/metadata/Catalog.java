@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.geoquilt.catalog.Part;
@@ -33,6 +34,8 @@ import org.geoquilt.metadata.version.DefinitionQuota;
 import org.geoquilt.metadata.version.EarlyChunks;
 import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.metadata.version.UpgradedParts;
+import org.geoquilt.metadata.version.VersionAges;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.storage.PartRef;
@@ -158,10 +161,14 @@ public final class Catalog implements AutoCloseable {
 
   /**
    * Records that commits may have been lost, so that nodes that saw them accept this catalog when
-   * they next start. Ids leap ahead, since workers may still hold parts under the lost ones.
+   * they next start. Ids leap ahead, since workers may still hold parts under the lost ones. So do
+   * versions, once {@link VersionLeaps#makePlanned} has run.
    */
   public void acceptLoss() {
-    CatalogEntries.retryUntil(() -> ForcedRecoveries.tryToAdd(entries, leases));
+    CatalogEntries.retryUntil(
+        () ->
+            ForcedRecoveries.tryToAdd(
+                entries, leases, head -> VersionLeaps.planning(entries, head)));
     partsInDoubt().resolve(latest().listedParts().stream().map(PartRef::id).toList());
   }
 
@@ -272,6 +279,15 @@ public final class Catalog implements AutoCloseable {
 
   public CommitTimes times() {
     return times;
+  }
+
+  public VersionLeaps leaps() {
+    return new VersionLeaps(entries, versions);
+  }
+
+  /** Returns a new counter of the running time, which goes by this monotonic clock. */
+  public VersionAges ages(LongSupplier nanos) {
+    return new VersionAges(entries, nanos);
   }
 
   public AuditLog audit() {
@@ -504,8 +520,9 @@ public final class Catalog implements AutoCloseable {
     Snapshot latest = latest();
     long head = latest.version();
     SnapshotPins.Pinned open = pins.anywhere(head);
-    if (times.archive(head - spare, latest.history())) {
-      versions.forgetBefore(head - spare, copyPins.with(open)::includes, open.oldest());
+    long limit = leaps().stepBack(head, spare);
+    if (times.archive(limit, latest.history())) {
+      versions.forgetBefore(limit, copyPins.with(open)::includes, open.oldest());
     }
   }
 

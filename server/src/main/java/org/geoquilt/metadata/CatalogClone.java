@@ -10,6 +10,7 @@ import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.lease.ForcedRecoveries;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -40,7 +41,9 @@ public final class CatalogClone {
     long nextId = number(copy, CatalogEntries.IDS).orElseThrow() + ForcedRecoveries.IDS_SKIPPED;
     edit.add(new StoreOperation.Replace(CatalogEntries.IDS, scalar(nextId), StoreOperation.ANY));
     String origin = CopyHistory.of(copy).cluster() + " " + ensemble;
-    byte[] mark = scalar(Hashing.sha256().hashString(origin, UTF_8).asLong());
+    long hash = Hashing.sha256().hashString(origin, UTF_8).asLong();
+    edit.add(VersionLeaps.planning(copy, CopyHistory.of(copy).version(), hash));
+    byte[] mark = scalar(hash);
     edit.add(
         isClone(copy)
             ? new StoreOperation.Replace(PATH, mark, StoreOperation.ANY)

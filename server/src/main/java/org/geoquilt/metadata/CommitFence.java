@@ -3,7 +3,6 @@ package org.geoquilt.metadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.entry.CommitPriority;
@@ -12,6 +11,7 @@ import org.geoquilt.metadata.label.LoadRecords;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.version.CatalogVersion;
 import org.geoquilt.metadata.version.CommitAttempt;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 
@@ -82,7 +82,7 @@ public final class CommitFence {
       new CommitPriority(entries).retry(() -> Optional.of(ticket.token()).filter(this::tryRevoke));
       long head = versions.head().value().getVersion();
       Optional<LoadRecord> committed =
-          loads.at(LongStream.rangeClosed(ticket.after() + 1, head).boxed().toList()).stream()
+          loads.at(new VersionLeaps(entries, versions).between(ticket.after(), head)).stream()
               .filter(load -> load.id() == ticket.id())
               .findAny();
       if (committed.isPresent() || loads.trimmedThrough() <= ticket.after()) {

@@ -9,6 +9,7 @@ import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.lease.ForcedRecoveries;
 import org.geoquilt.metadata.proto.CatalogProto;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 
 /**
@@ -55,6 +56,7 @@ public record CopyHistory(
             CatalogClone.identity(identity.get().getCluster(), copy),
             ForcedRecoveries.tokens(identity.get()),
             head.get().getVersion(),
+            VersionLeaps.before(head.get().getVersion(), copy),
             CoordinatorStarts.listed(
                 read(copy, CoordinatorStarts.PATH, CatalogProto.Starts.parser())))
         .withRecoveryInDoubt(ForcedRecoveries.isInDoubt(identity.get()))
@@ -64,7 +66,12 @@ public record CopyHistory(
   /** Whoever proposes a version, or a start, has read the version before, so that is committed. */
   public static CopyHistory of(
       String cluster, List<Long> recoveries, long version, List<Start> starts) {
-    long committed = Math.min(version, Math.max(version - 1, starts.getLast().version()));
+    return of(cluster, recoveries, version, version - 1, starts);
+  }
+
+  private static CopyHistory of(
+      String cluster, List<Long> recoveries, long version, long before, List<Start> starts) {
+    long committed = Math.min(version, Math.max(before, starts.getLast().version()));
     return new CopyHistory(cluster, recoveries, false, version, committed, starts);
   }
 

@@ -12,11 +12,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.lease.Leases;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.proto.CatalogProto.CopyVersions.Span;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.StoreImage;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -225,9 +225,10 @@ public final class CopyPins {
   SnapshotPins.Pinned with(SnapshotPins.Pinned pinned) {
     Set<Long> some = new HashSet<>(pinned.some());
     long allFrom = pinned.allFrom();
+    VersionLeaps leaps = new VersionLeaps(entries, versions);
     for (Span span : allSpans()) {
       if (span.hasLast()) {
-        LongStream.rangeClosed(span.getFirst(), span.getLast()).forEach(some::add);
+        some.addAll(leaps.between(span.getFirst() - 1, span.getLast()));
       } else {
         allFrom = Math.min(allFrom, span.getFirst());
       }

@@ -94,10 +94,16 @@ public final class Coordinator {
     if (options.forceRecover) {
       RecoveryCatchUp.serve(node);
     }
+    own.ifPresent(copy -> copy.clock().follow(node));
     Membership membership = new Membership(node);
     if (options.ensemble.isEmpty()) {
       CatalogChallenge.requireWorkersFollow(node);
     }
+    node.retryUntil(
+        () -> {
+          node.catalog().leaps().makePlanned();
+          return true;
+        });
     bindStoredNames(node.catalog());
 
     Controller controller =

@@ -75,6 +75,7 @@ final class Membership {
   /** Tells the others that the node serves. Start its services first. */
   void join(Member.Role role, long incarnation) {
     node.joinsAs(incarnation);
+    AgreedClock.serve(node);
     NodeOptions options = node.options();
     Registration self =
         new Registration(

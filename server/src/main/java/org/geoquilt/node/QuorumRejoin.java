@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CopyHistory;
 import org.geoquilt.metadata.Lineage;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.zookeeper.DatingServer;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.Leadership;
@@ -78,6 +81,7 @@ final class QuorumRejoin implements AutoCloseable {
   private final ZooKeeperDirectory disk;
   private final RpcClient client;
   private final AtomicBoolean withdrawing = new AtomicBoolean();
+  private final AgreedClock clock = new AgreedClock(InstantSource.system(), System::nanoTime);
   private boolean intact;
   private boolean inDoubt;
   private boolean displaced;
@@ -169,6 +173,11 @@ final class QuorumRejoin implements AutoCloseable {
     return Optional.ofNullable(server).flatMap(EmbeddedZooKeeper::leadership);
   }
 
+  /** Returns the clock by which its server dates transactions while it leads. */
+  AgreedClock clock() {
+    return clock;
+  }
+
   int number() {
     return number;
   }
@@ -211,6 +220,7 @@ final class QuorumRejoin implements AutoCloseable {
                 node.options().bind(),
                 node.options().certificates(),
                 this::mayFollow,
+                new DatingServer.Dating(clock, CatalogEntries.HEAD, CatalogEntries.PINS),
                 () -> node.fail("ZooKeeper cannot go on; is the disk full?")));
   }
 

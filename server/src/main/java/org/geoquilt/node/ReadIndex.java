@@ -23,9 +23,10 @@ import org.geoquilt.rpc.RpcMethod;
  * Raft's read index, for ZooKeeper: finds a position in the catalog's log that no commit so far has
  * passed, without a write and without relying on clocks.
  *
- * <p>The leader gives the last transaction that it has committed. A deposed leader may not know
- * that it is, so a majority must confirm its epoch. Any later leader needs one of those servers,
- * and so had committed nothing when they were asked.
+ * <p>The leader gives the last transaction that it has committed, or the last version that it has
+ * proposed if that is later. A deposed leader may not know that it is, so a majority must confirm
+ * its epoch. Any later leader needs one of those servers, and so had committed nothing when they
+ * were asked.
  */
 final class ReadIndex {
 
@@ -38,11 +39,11 @@ final class ReadIndex {
    * One coordinator's answer.
    *
    * @param epoch 0 unless it leads or follows a quorum
-   * @param lastCommitted 0 unless it leads
+   * @param index 0 unless it leads
    */
-  record Standing(int number, int ensembleSize, long epoch, long lastCommitted) {
+  record Standing(int number, int ensembleSize, long epoch, long index) {
     boolean leads() {
-      return epoch > 0 && lastCommitted >>> Integer.SIZE == epoch;
+      return epoch > 0 && index >>> Integer.SIZE == epoch;
     }
   }
 
@@ -69,8 +70,8 @@ final class ReadIndex {
               // In this order: epochs only grow, so it had accepted no later one while in a quorum.
               long epoch =
                   own.isInQuorum() ? own.read(copy -> copy.position().epoch()).orElse(0L) : 0;
-              long committed = own.leadership().map(Leadership::lastCommitted).orElse(0L);
-              return new Standing(number, ensembleSize, epoch, committed);
+              long index = own.leadership().map(Leadership::readIndex).orElse(0L);
+              return new Standing(number, ensembleSize, epoch, index);
             });
   }
 
@@ -112,7 +113,7 @@ final class ReadIndex {
     chosen = majority;
     return majority.isEmpty()
         ? OptionalLong.empty()
-        : OptionalLong.of(answers.get(majority.getFirst()).lastCommitted);
+        : OptionalLong.of(answers.get(majority.getFirst()).index);
   }
 
   /** They are asked at once. Each answer counts if it is later than the start of the read. */

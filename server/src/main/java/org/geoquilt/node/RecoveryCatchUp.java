@@ -39,6 +39,7 @@ final class RecoveryCatchUp {
             }
             catalog.acceptLoss();
             catalog.noteStart();
+            catalog.leaps().makePlanned();
           }
         });
   }

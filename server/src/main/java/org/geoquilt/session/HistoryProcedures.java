@@ -39,6 +39,10 @@ record HistoryProcedures(
           "a snapshot's name must have 1 to %d characters, and must not be a number or begin with a date"
               .formatted(MAX_NAME_LENGTH));
     }
+    // A time is closed first, so that its version is no later than the one that is built on.
+    if (!point.isEmpty() && AsOf.parse(point) instanceof AsOf.Time time) {
+      time.resolve(catalog.latest(), catalog);
+    }
     Set<String> told = new HashSet<>();
     commit(
         "system.create_snapshot",

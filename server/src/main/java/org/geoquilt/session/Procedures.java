@@ -90,7 +90,13 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
       case "system.forget_labels/1" -> {
         transaction.soleCommand().requireAlone("system.forget_labels", inBlock);
         long version = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
+        services.catalog().leaps().requireOwn(version, services.catalog().latest().version());
         services.catalog().loadRecords().forgetLabelsBefore(version);
+      }
+      case "system.skip_versions/1" -> {
+        transaction.soleCommand().requireAlone("system.skip_versions", inBlock);
+        long saved = (Long) TextFormat.parse(Type.BIGINT, arguments.getFirst());
+        services.catalog().leaps().leapBeyond(saved);
       }
       case "system.forget_producer/1" -> {
         transaction.soleCommand().requireAlone("system.forget_producer", inBlock);

@@ -125,6 +125,99 @@ class ChangedRowsTest {
   }
 
   @Test
+  void testPrimaryKeyChangesNoRow() throws SQLException {
+    String since =
+        history.commit("CREATE TABLE owls (id int)", "INSERT INTO owls VALUES (1), (NULL)");
+    assertThat(admin.failure("ALTER TABLE owls ADD PRIMARY KEY (id)")).isEqualTo("23502");
+    history.commit(
+        "UPDATE owls SET id = 2 WHERE id IS NULL", "ALTER TABLE owls ADD PRIMARY KEY (id)");
+    assertThat(added("owls", since)).containsExactly("2");
+    assertThat(admin.run("SELECT id IS NULL FROM system.removed('owls', " + since + ")"))
+        .containsExactly("t");
+    assertThat(admin.failure("INSERT INTO owls VALUES (NULL)")).isEqualTo("23502");
+  }
+
+  @Test
+  void testNoNullGetsPastAColumnThatBecomesRequired() throws SQLException {
+    history.commit("CREATE TABLE bats AS SELECT 1 AS id");
+    String require = "ALTER TABLE bats ALTER id SET NOT NULL";
+    assertThat(admin.failure("INSERT INTO bats VALUES (NULL); " + require)).isEqualTo("23502");
+    assertThat(admin.failure(require + "; INSERT INTO bats VALUES (NULL)")).isEqualTo("23502");
+    history.commit(
+        "INSERT INTO bats VALUES (NULL)",
+        "ALTER TABLE bats OWNER TO ann",
+        "ALTER TABLE bats ENABLE ROW LEVEL SECURITY; ALTER TABLE bats FORCE ROW LEVEL SECURITY");
+    assertThat(history.failureAs("ann", "", require)).isEqualTo("23502");
+    history.commit("DELETE FROM bats WHERE id IS NULL; " + require);
+    assertThat(admin.run("TABLE bats")).containsExactly("1");
+  }
+
+  @Test
+  void testTruncationAndNewColumnsComeInAnyOrder() throws SQLException {
+    String add = "ALTER TABLE pits ADD depth int DEFAULT 4";
+    String truncate = "TRUNCATE pits";
+    String insert = "INSERT INTO pits VALUES (2)";
+    for (List<String> steps :
+        List.of(
+            List.of(add, truncate, insert),
+            List.of(truncate, add, insert),
+            List.of(truncate, insert, add),
+            List.of("DELETE FROM pits", add, insert))) {
+      String since =
+          history.commit("DROP TABLE IF EXISTS pits; CREATE TABLE pits AS SELECT 1 AS id");
+      history.commit(steps.toArray(String[]::new));
+      assertThat(removed("pits", since)).as("%s", steps).containsExactly("1|4");
+      assertThat(added("pits", since)).as("%s", steps).containsExactly("2|4");
+    }
+    String empty = history.commit("DROP TABLE pits; CREATE TABLE pits (id int)");
+    history.commit(add, insert);
+    assertThat(added("pits", empty)).containsExactly("2|4");
+    assertThat(removed("pits", empty)).isEmpty();
+    history.commit(truncate, "ALTER TABLE pits ADD width int NOT NULL");
+  }
+
+  @Test
+  void testFunctionPassesOnASubqueryButNoColumn() throws SQLException {
+    history.commit(
+        "CREATE TABLE moths (id int)",
+        "CREATE TABLE looked AS TABLE system.snapshot",
+        "INSERT INTO moths VALUES (1), (2)",
+        "CREATE FUNCTION news(v bigint, low int) RETURNS TABLE (id int) LANGUAGE sql STABLE AS $$SELECT id FROM system.added('moths', v) WHERE id >= $2$$");
+    assertThat(admin.run("SELECT * FROM news((TABLE looked), (SELECT 2))")).containsExactly("2");
+    for (String call :
+        List.of(
+            "system.added('moths', w.version)",
+            "system.added('moths', version)",
+            "news(w.version, 1)")) {
+      assertThat(admin.failure("SELECT * FROM looked w, LATERAL " + call + " n"))
+          .isEqualTo("0A000");
+    }
+  }
+
+  @Test
+  void testTimeMeansOneVersionWhateverTheSnapshot() throws SQLException {
+    String since = history.commit("CREATE TABLE larks AS SELECT 1 AS id");
+    try (SqlClient early = new SqlClient(history.cluster().connect())) {
+      early.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE larks");
+      history.commit("INSERT INTO larks VALUES (2)");
+      String until = "'" + admin.run("SELECT now()").getFirst() + "'";
+      history.commit("INSERT INTO larks VALUES (3)");
+      assertThat(early.run(all("added", "larks", since + ", " + until))).containsExactly("2");
+      assertThat(early.run("TABLE larks")).containsExactly("1");
+      assertThat(added("larks", until)).containsExactly("3");
+    }
+  }
+
+  @Test
+  void testNearFutureIsWaitedFor() throws SQLException {
+    String since = history.commit("CREATE TABLE wrens AS SELECT 1 AS id");
+    String soon = "'" + admin.run("SELECT now() + interval '0.5 s'").getFirst() + "'";
+    assertThat(added("wrens", since + ", " + soon)).isEmpty();
+    history.commit("INSERT INTO wrens VALUES (2)");
+    assertThat(added("wrens", soon)).containsExactly("2");
+  }
+
+  @Test
   void testNewTableAndOneThatTookAnothersName() throws SQLException {
     String none = history.commit();
     String first = history.commit("CREATE TABLE paths AS SELECT 1 AS id");

@@ -105,6 +105,7 @@ class StatementRightsTest extends RightsFixture {
       CALL system.follow_work('off')
       CALL system.advance('ann.nests', 1)
       CALL system.forget_labels(1)
+      CALL system.skip_versions(1)
       CALL system.forget_lost_commits()
       CALL system.forget_producer('feed')
       CALL system.free_labels(1)

@@ -26,6 +26,7 @@ SELECT id % 40, (ST_SummaryStatsAgg(rast, 1, true)).*, ST_SummaryStatsAgg(rast, 
 SELECT id, ST_SummaryStatsAgg(rast, 2, true), ST_SummaryStatsAgg(rast, 1, true) FILTER (WHERE id % 2 = 0) FROM pairs GROUP BY 1 ORDER BY 1
 
 SELECT id, c.* FROM pairs, ST_ValueCount(rast) WITH ORDINALITY c ORDER BY id, ordinality
+SELECT id, c FROM pairs, ST_ValueCount(rast, 1, 1.0) c ORDER BY id
 SELECT id, c.* FROM pairs, ST_ValueCount(ST_Clip(rast, geom)) WITH ORDINALITY c ORDER BY id, ordinality
 SELECT id, c.* FROM pairs, ST_ValueCount(ST_Clip(rast, geom), 2, false) WITH ORDINALITY c ORDER BY id, ordinality
 SELECT id, c.* FROM pairs, ST_ValueCount(rast, 1, true, NULL::float8[], (ARRAY[0.1, 1, 10, 0.25, 300])[id % 5 + 1]) WITH ORDINALITY c ORDER BY id, ordinality

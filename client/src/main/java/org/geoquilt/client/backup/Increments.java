@@ -53,10 +53,7 @@ record Increments(BackupChain earlier, Connection connection, Consumer<String> r
       BackupChain earlier, Connection connection, long snapshot, Consumer<String> remarks)
       throws SQLException {
     long since = earlier.manifest().snapshot();
-    String sharing =
-        "SELECT id FROM system.lineages WHERE last_version IS NULL OR last_version >= ";
-    if (since <= snapshot
-        && TextResults.values(connection, sharing + since).contains(earlier.manifest().lineage())) {
+    if (since <= snapshot && new SavedVersions(connection, earlier.manifest()).areOwn()) {
       return Optional.of(new Increments(earlier, connection, remarks));
     }
     remarks.accept(

@@ -125,6 +125,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
       // An open question must not change anything either.
       LaterLoads.decide(connection, manifest.labels(), verdicts);
     }
+    new SavedVersions(connection, chain.manifest()).skipUnlessOwn();
     SavedAudit.restore(connection, manifest.audit());
     connection.setAutoCommit(false);
     boolean hadNoTables = before.stream().noneMatch(Manifest.Definition::isPlainTable);

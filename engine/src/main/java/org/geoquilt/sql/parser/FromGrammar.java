@@ -19,10 +19,12 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.expression.function.raster.RasterStatistics;
 import org.geoquilt.sql.lexer.Tokens;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.LateralJoin;
 import org.geoquilt.sql.tree.NodeFactory;
+import org.geoquilt.sql.tree.OpaqueOperator;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TableReference;
 
@@ -238,7 +240,11 @@ final class FromGrammar {
       items.add(NodeFactory.as(nodes.function(CallMeaning.ORDINALITY), ORDINALITY));
     }
     SqlNode query = NodeFactory.select(items, null);
-    List<SqlNode> fields = new ArrayList<>(nodes.fields(function, NodeFactory.name(alias)));
+    List<SqlNode> fields = new ArrayList<>();
+    if (!new CallMeaning.Function(RasterStatistics.COUNT_OF_VALUE)
+        .equals(OpaqueOperator.meaningOf(call))) {
+      fields.addAll(nodes.fields(function, NodeFactory.name(alias)));
+    }
     if (!fields.isEmpty()) {
       if (numbered) {
         fields.add(NodeFactory.as(NodeFactory.name(ORDINALITY), ORDINALITY));

@@ -253,7 +253,6 @@ public final class TableBuilder implements TableDefinitionEditor {
     if (!notNull && table().isIdentity(column)) {
       throw isGenerated(column);
     }
-    rewrites |= notNull && !column(column).notNull() && !added.contains(column);
     change(column, old -> new Column(column, old.type(), old.modifiers(), notNull, old.serial()));
   }
 

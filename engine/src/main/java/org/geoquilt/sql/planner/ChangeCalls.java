@@ -49,6 +49,13 @@ record ChangeCalls(QueryPlanner planner) {
     return false;
   }
 
+  /** Whether a name stands among the arguments of such a call. */
+  static boolean isArgument(String name, List<Token> query) {
+    return occurIn(query)
+        && callsIn(FunctionBody.parse(query)).stream()
+            .anyMatch(call -> new Tokens(query.subList(call.start(), call.end())).mentions(name));
+  }
+
   /** A stored text would not follow its table's renames, and would lend its owner's past. */
   static void requireNoneIn(List<Token> storedText) {
     if (occurIn(storedText)) {
@@ -127,6 +134,15 @@ record ChangeCalls(QueryPlanner planner) {
     }
     requireUsageOfSchema(after, until);
     TableDifference difference = TableDifference.of(since, until, after);
+    // The period may have begun in the backup's cluster, where the number meant another version.
+    if (!difference.isOneTable() && versions.hasRestoreBetween(since.version(), until.version())) {
+      throw new SqlException(
+          SqlState.SNAPSHOT_TOO_OLD,
+          "version %d is from before another cluster's backup was restored, and \"%s\" is from after"
+              .formatted(since.version(), after.name()),
+          "Read the whole table once, and go on from that version.",
+          null);
+    }
     ChangedRows rows =
         new ChangedRows(
             difference,
@@ -190,7 +206,7 @@ record ChangeCalls(QueryPlanner planner) {
     if (argument.size() == 1 && (kind == Token.Kind.STRING || kind == Token.Kind.NUMBER)) {
       return Optional.of(argument.getFirst().text());
     }
-    Plan plan = planner.untyped(new Statement.Query(asText(argument)));
+    Plan plan = planAlone(argument, call);
     ExpressionExtractor.expressions(plan).forEach(planner.bindings()::note);
     if (plan instanceof Project project
         && project.expressions().getFirst() instanceof Expr.Constant constant) {
@@ -204,6 +220,22 @@ record ChangeCalls(QueryPlanner planner) {
         throw SqlException.unsupported("a set as an argument of " + call.name());
       }
       return Optional.ofNullable(first).map(row -> requireNotNull(row.column(0).get(0), call));
+    }
+  }
+
+  /** An argument is computed once, so the columns of the query around it are out of its reach. */
+  private Plan planAlone(List<Token> argument, CallSite call) {
+    try {
+      return planner.untyped(new Statement.Query(asText(argument)));
+    } catch (SqlException e) {
+      boolean hasNoFrom = new TableReferences(asText(argument)).all().isEmpty();
+      if ((e.state() == SqlState.UNDEFINED_COLUMN && hasNoFrom)
+          || (e.state() == SqlState.UNDEFINED_TABLE && e.getMessage().startsWith("missing FROM"))) {
+        throw SqlException.unsupported(
+            "a column of another table as an argument of " + call.name(),
+            "Give a constant, a parameter or a subquery that stands alone.");
+      }
+      throw e;
     }
   }
 

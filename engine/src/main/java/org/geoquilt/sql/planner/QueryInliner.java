@@ -167,7 +167,8 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
                           TypeName.unlimited(type),
                           Quoting.literal(body.function.name()));
               if (IntStream.range(start, start + argument.size())
-                  .anyMatch(at -> mayBeCaptured(at, query, nodes, body))) {
+                      .anyMatch(at -> mayBeCaptured(at, query, nodes, body))
+                  && !isComputedAlone(values.size(), body)) {
                 bound.add(value + " AS a" + values.size());
                 value = row + ".a" + values.size();
               }
@@ -191,6 +192,18 @@ record QueryInliner(NameResolver names, StatementRights rights, boolean marksVol
             ? table
             : "(SELECT *, row_number() OVER () AS ordinality FROM " + table + " AS pg_rows)")
         + (hasAlias ? "" : " AS " + Quoting.name(label));
+  }
+
+  /**
+   * Whether the body passes a parameter to {@link ChangeCalls}. Its value must then stand alone, so
+   * it has no name to be captured, and cannot be read from a row.
+   */
+  private static boolean isComputedAlone(int parameter, FunctionBody body) {
+    List<List<Token>> marks =
+        IntStream.range(0, body.definition.parameterTypes().size())
+            .mapToObj(at -> Lexer.tokens(ARGUMENTS + "_" + at))
+            .toList();
+    return ChangeCalls.isArgument(ARGUMENTS + "_" + parameter, body.with(marks));
   }
 
   /** A subquery among the arguments keeps the caller's snapshot, even if the body does not. */

@@ -12,6 +12,9 @@ public interface TableVersions {
   /** Returns the tables at the version that the statement reads, without its own changes. */
   PastSnapshot current();
 
+  /** Whether another cluster's backup was restored after one version and up to another. */
+  boolean hasRestoreBetween(long since, long until);
+
   /** Returns an id of the past by which the statement's plans can scan these rows. */
   long register(Table rows);
 

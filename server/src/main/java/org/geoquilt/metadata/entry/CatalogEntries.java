@@ -98,6 +98,14 @@ public record CatalogEntries(MetadataStore store) {
     return CatalogProto.Scalar.newBuilder().setValue(value).build();
   }
 
+  /** Returns the step that writes an entry, if that is still as it was read, or still absent. */
+  public static StoreOperation replacing(
+      String path, Optional<? extends Read<?>> before, MessageLite value) {
+    return before.isPresent()
+        ? new StoreOperation.Replace(path, encode(value), before.get().revision())
+        : new StoreOperation.Create(path, encode(value), false);
+  }
+
   public <T> Optional<Read<T>> read(String path, Parser<T> type) {
     return store.read(path).map(entry -> decode(path, entry, type));
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
@@ -20,8 +21,11 @@ public final class ForcedRecoveries {
   /**
    * Adds one and skips its ids, unless another writer comes first. It ends every open write, which
    * may have read lost commits, and whose session has outlived the outage.
+   *
+   * @param alongside gives a further step of that transaction, from the head's version
    */
-  public static boolean tryToAdd(CatalogEntries entries, Leases leases) {
+  public static boolean tryToAdd(
+      CatalogEntries entries, Leases leases, LongFunction<StoreOperation> alongside) {
     CatalogEntries.Read<CatalogProto.Identity> before =
         entries.read(CatalogEntries.TOP, CatalogProto.Identity.parser()).orElseThrow();
     CatalogEntries.Read<CatalogProto.Scalar> counter = leases.counter();
@@ -39,6 +43,7 @@ public final class ForcedRecoveries {
     steps.addAll(
         List.of(
             Leases.advance(counter, IDS_SKIPPED),
+            alongside.apply(head.value().getVersion()),
             new StoreOperation.Replace(
                 CatalogEntries.HEAD,
                 CatalogEntries.encode(

@@ -9,7 +9,8 @@ import org.geoquilt.metadata.member.Member;
 /**
  * What the next version should be.
  *
- * @param next its tables and layout; the catalog gives it its number
+ * @param next its tables and layout; the catalog gives it the next number, unless it has a greater
+ *     one
  * @param reliedOn the members on whose disks the decision counts. If one has restarted since it was
  *     read, the change is decided again.
  * @param restores whether its new definitions come from a backup

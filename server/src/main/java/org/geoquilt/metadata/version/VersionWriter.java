@@ -70,18 +70,20 @@ public final class VersionWriter {
   }
 
   VersionWriter(CatalogVersion base, CatalogChange decided) {
-    Snapshot next = committed(base, decided.next());
+    // Only a leap asks for a greater number.
+    long number = Math.max(base.number() + 1, decided.next().version());
+    Snapshot next = committed(base, decided.next(), number);
     Map<Integer, CatalogPage> pages = new HashMap<>(base.pages());
     Set<Long> dropped = new HashSet<>();
     Set<Long> kept = new HashSet<>();
     changedPages(base, next.namespace().changesSince(base.snapshot().namespace()))
         .forEach(
-            (number, objects) -> {
-              Optional.ofNullable(pages.remove(number))
+            (page, objects) -> {
+              Optional.ofNullable(pages.remove(page))
                   .ifPresent(old -> old.chunkIds().forEach(dropped::add));
               if (!objects.isEmpty()) {
-                pages.put(number, storePage(number, objects));
-                pages.get(number).chunkIds().forEach(kept::add);
+                pages.put(page, storePage(page, objects));
+                pages.get(page).chunkIds().forEach(kept::add);
               }
             });
     List<Long> recent = new ArrayList<>(written);
@@ -94,8 +96,8 @@ public final class VersionWriter {
     Optional<ChunkedEntry<History, Revision>> history = base.history();
     History recorded =
         next.history()
-            .recording(base.number() + 1, base.snapshot().namespace(), next.namespace())
-            .withAlteredDrops(base.number() + 1, decided.alteredDrops());
+            .recording(number, base.snapshot().namespace(), next.namespace())
+            .withAlteredDrops(number, decided.alteredDrops());
     if (!recorded.equals(base.snapshot().history())) {
       history.stream().flatMap(ChunkedEntry::chunkIds).forEach(dropped::add);
       history =
@@ -106,10 +108,10 @@ public final class VersionWriter {
     }
     CatalogProto.Root.Builder root =
         CatalogProto.Root.newBuilder()
-            .setVersion(base.number() + 1)
+            .setVersion(number)
             .setTimeline(base.root().getTimeline())
             .setRightsSince(base.snapshot().rightsSince())
-            .setCommittedMicros(Math.max(now(), base.root().getCommittedMicros()))
+            .setCommittedMicros(now())
             .addAllDropped(Sets.difference(dropped, kept));
     history.ifPresent(stored -> root.setHistory(stored.id()));
     recent.addAll(base.root().getRecentList());
@@ -120,7 +122,7 @@ public final class VersionWriter {
   }
 
   /** Makes the pending parts of each table a change of the new version. */
-  private static Snapshot committed(CatalogVersion base, Snapshot decided) {
+  private static Snapshot committed(CatalogVersion base, Snapshot decided, long version) {
     Stream<Table> tables =
         NamespaceUpgrade.isNeededFor(base.snapshot())
             ? decided.tables().stream()
@@ -128,7 +130,6 @@ public final class VersionWriter {
                 .map(Namespace.Change::after)
                 .filter(Table.class::isInstance)
                 .map(Table.class::cast);
-    long version = base.number() + 1;
     List<Table> changed =
         tables
             .filter(table -> !table.pending().isEmpty() || table.log().version() == version)

@@ -24,7 +24,6 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig.ConfigException;
@@ -104,6 +103,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final LeaderWatch leaderWatch = new LeaderWatch();
   private final Runnable onFatalError;
   private final IntPredicate mayFollow;
+  private final DatingServer.Dating dating;
   private final Thread thread;
   private volatile FailStopPeer peer;
   private volatile Leadership leadership;
@@ -124,7 +124,15 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       InetSocketAddress bind,
       Optional<Certificates> certificates,
       Runnable onFatalError) {
-    this(disk, ensemble, number, bind, certificates, _ -> true, onFatalError);
+    this(
+        disk,
+        ensemble,
+        number,
+        bind,
+        certificates,
+        _ -> true,
+        DatingServer.Dating.LOCAL,
+        onFatalError);
   }
 
   /**
@@ -141,7 +149,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       InetSocketAddress bind,
       Optional<Certificates> certificates,
       IntPredicate mayFollow,
+      DatingServer.Dating dating,
       Runnable onFatalError) {
+    this.dating = dating;
     this.mayFollow = mayFollow;
     this.onFatalError = onFatalError;
     ServiceUtils.setSystemExitProcedure(
@@ -266,7 +276,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
             protected Leader makeLeader(FileTxnSnapLog files) throws IOException {
               // ZooKeeper has one setting for both limits, so it changes with the role.
               setSyncLimit(TICKS_FOR_A_FOLLOWER);
-              leadership = new Leadership(this, new LeaderZooKeeperServer(files, this, database()));
+              leadership = new Leadership(this, new DatingServer(files, this, database(), dating));
               return leadership;
             }
 

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.quorum.Leader;
-import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
@@ -15,20 +14,21 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 public final class Leadership extends Leader {
   private final Set<Integer> joined = ConcurrentHashMap.newKeySet();
 
-  private final LeaderZooKeeperServer server;
+  private final DatingServer server;
   private volatile long committed;
 
-  Leadership(QuorumPeer self, LeaderZooKeeperServer server) throws IOException {
+  Leadership(QuorumPeer self, DatingServer server) throws IOException {
     super(self, server);
     this.server = server;
   }
 
   /**
-   * The last transaction that any server can have applied in this term, or the term's beginning. A
-   * reader need not wait for those that are only proposed.
+   * The transaction that a read must wait for. No server can have applied a later one in this term,
+   * and no later version has been given its time. Other writes that are only proposed are passed.
    */
-  public long lastCommitted() {
-    return Math.max(committed, ZxidUtils.makeZxid(ZxidUtils.getEpochFromZxid(server.getZxid()), 0));
+  public long readIndex() {
+    long beginning = ZxidUtils.makeZxid(ZxidUtils.getEpochFromZxid(server.getZxid()), 0);
+    return Math.max(Math.max(committed, server.lastOfHead()), beginning);
   }
 
   /** Every transaction passes here before any server, this one too, is told to apply it. */

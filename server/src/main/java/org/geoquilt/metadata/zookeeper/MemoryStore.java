@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A metadata store in one process's memory, for a cluster that keeps nothing. Thread-safe. */
 public final class MemoryStore {
@@ -14,11 +15,18 @@ public final class MemoryStore {
 
   private final List<Watch> watches = new ArrayList<>();
   private final TreeMap<String, MetadataStore.Entry> entries;
+  private final LongSupplier micros;
   private long sessions;
 
   /** It begins with these entries, whose sessions never end. */
   public MemoryStore(Map<String, MetadataStore.Entry> stored) {
+    this(stored, () -> 0);
+  }
+
+  /** One that also gives each transaction a time. */
+  public MemoryStore(Map<String, MetadataStore.Entry> stored, LongSupplier micros) {
     entries = new TreeMap<>(stored);
+    this.micros = micros;
   }
 
   /** Returns a copy of all entries, by path. */
@@ -34,8 +42,9 @@ public final class MemoryStore {
   private boolean apply(List<StoreOperation> operations, long session) {
     Map<String, MetadataStore.Entry> before = new HashMap<>();
     operations.forEach(operation -> before.put(operation.path(), entries.get(operation.path())));
+    long time = micros.getAsLong();
     for (StoreOperation operation : operations) {
-      if (!perform(operation, session)) {
+      if (!perform(operation, session, time)) {
         before.forEach((path, old) -> entries.compute(path, (_, _) -> old));
         return false;
       }
@@ -47,14 +56,18 @@ public final class MemoryStore {
   }
 
   /** Says whether the step's condition held. If not, the caller must undo it. */
-  private boolean perform(StoreOperation operation, long session) {
+  private boolean perform(StoreOperation operation, long session, long time) {
     MetadataStore.Entry old = entries.get(operation.path());
     return switch (operation) {
       case StoreOperation.Create(String path, byte[] data, boolean ephemeral) ->
-          entries.put(path, new MetadataStore.Entry(data, 0, ephemeral ? session : 0)) == null;
+          entries.put(path, new MetadataStore.Entry(data, 0, ephemeral ? session : 0, time, time))
+              == null;
       case StoreOperation.Replace(String path, byte[] data, int revision) ->
           matches(old, revision)
-              && entries.put(path, new MetadataStore.Entry(data, old.revision() + 1, old.owner()))
+              && entries.put(
+                      path,
+                      new MetadataStore.Entry(
+                          data, old.revision() + 1, old.owner(), old.createdMicros(), time))
                   != null;
       case StoreOperation.Delete(String path, int revision) ->
           matches(entries.remove(path), revision);

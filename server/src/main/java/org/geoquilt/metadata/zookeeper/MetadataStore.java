@@ -17,11 +17,12 @@ public interface MetadataStore extends AutoCloseable {
    *
    * @param revision 0 when created, and another after each replacement. It wraps around
    * @param owner the session that an ephemeral entry ends with, or 0
-   * @param createdMillis when the store put its creation in order, or 0 if that is not known
+   * @param createdMicros when the store put its creation in order, or 0 if that is not known
+   * @param modifiedMicros the same for its last replacement
    */
-  record Entry(byte[] data, int revision, long owner, long createdMillis) {
+  record Entry(byte[] data, int revision, long owner, long createdMicros, long modifiedMicros) {
     public Entry(byte[] data, int revision, long owner) {
-      this(data, revision, owner, 0);
+      this(data, revision, owner, 0, 0);
     }
   }
 

@@ -19,7 +19,12 @@ final class ZooKeeperOperations {
   private ZooKeeperOperations() {}
 
   static Entry entryOf(byte[] data, Stat stat) {
-    return new Entry(data, stat.getVersion(), stat.getEphemeralOwner(), stat.getCtime());
+    return new Entry(
+        data,
+        stat.getVersion(),
+        stat.getEphemeralOwner(),
+        TransactionClock.micros(stat.getCtime()),
+        TransactionClock.micros(stat.getMtime()));
   }
 
   /** Returns what some reads found, with nothing for an entry that does not exist. */

@@ -31,7 +31,9 @@ final class ColumnAddition {
       return Optional.of(altered);
     }
     // This also seals the rows that the transaction has written, which have the old columns.
-    if (context.transaction().contents().table(table.id()).orElseThrow().rows() == 0) {
+    Table stored = context.transaction().contents().table(table.id()).orElseThrow();
+    // A copy would part a table that has been emptied from its history.
+    if (stored.rows() == 0 && stored.log().version() == 0) {
       return Optional.empty();
     }
     List<AddedColumn> added = new ArrayList<>(table.log().addedColumns());
@@ -42,7 +44,8 @@ final class ColumnAddition {
               .valueOfAdded(position)
               .map(sql -> RowRules.constantDefault(sql, column, context))
               .orElseGet(() -> Optional.of(Vector.constant(column.type(), null, 1)));
-      if (value.isEmpty()) {
+      // A copy accepts a required column without a value, if there are no rows.
+      if (value.isEmpty() || (stored.rows() == 0 && column.notNull() && value.get().isNull(0))) {
         return Optional.empty();
       }
       added.add(

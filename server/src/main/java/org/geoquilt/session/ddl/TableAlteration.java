@@ -117,6 +117,8 @@ record TableAlteration(StatementContext context, DmlStatements writes, RelationN
       }
       writes.copyAll(load, holder.definedAs(altered), copy);
       load.ddl().dropCopied(table.id(), holder.id());
+    } else {
+      new NotNullCheck(context, load).run(table, altered);
     }
     RowRules.requireValid(altered, context);
     load.ddl().redefine(holder.definedAs(inPlace.orElse(altered)));

@@ -6,8 +6,6 @@ import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.error.SqlException;
-import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 
 /** A point in history, as {@code geoquilt.as_of} and the procedures take one. */
@@ -49,24 +47,31 @@ public sealed interface AsOf {
     return TextFormat.print(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, time));
   }
 
-  /** Returns a version that can be read from the snapshot. Fails with 72000 if it has expired. */
+  /**
+   * Returns a version that can be read. Fails with 72000 if it has expired. Only a time can mean a
+   * later version than the snapshot's, which is then read from {@link #presentFor}.
+   */
   default long resolve(Snapshot latest, Catalog catalog) {
     long version =
         switch (this) {
           case Version(long number) -> number;
           case Name(String name) -> latest.history().snapshot(name).version();
-          // Clocks differ a little, so the near future counts as now.
-          case Time(Instant time) when time.isAfter(Instant.now().plusSeconds(5)) ->
-              throw new SqlException(
-                  SqlState.INVALID_PARAMETER_VALUE,
-                  "the time " + print(time) + " lies in the future");
           case Time(Instant time) ->
               catalog
                   .times()
-                  .exactVersionAt(time, latest)
+                  .versionAt(time, latest)
                   .orElseThrow(() -> PastSnapshot.expired("the time " + print(time), latest));
         };
-    PastSnapshot.checkReadable(latest, version);
+    Snapshot present = this instanceof Time ? presentFor(version, latest, catalog) : latest;
+    if (!(this instanceof Name)) {
+      catalog.leaps().requireOwn(version, present.version());
+    }
+    PastSnapshot.checkReadable(present, version);
     return version;
+  }
+
+  /** Returns the snapshot, or a later one if it lacks a version that has been resolved. */
+  static Snapshot presentFor(long version, Snapshot latest, Catalog catalog) {
+    return version <= latest.version() ? latest : catalog.latest();
   }
 }

@@ -92,12 +92,22 @@ public final class TimeTravel implements TableVersions {
 
   /** Returns the version whose tables names mean just now, unless that is the present. */
   Optional<PastSnapshot> named() {
-    return namesMeanThePast ? Optional.of(past == null ? read(setting) : past) : Optional.empty();
+    if (namesMeanThePast && past == null) {
+      past = at(setting);
+    }
+    return Optional.ofNullable(past).filter(_ -> namesMeanThePast);
   }
 
   /** Lets the statement's plans scan the tables at a point in history, and returns them. */
   public PastSnapshot read(String point) {
     past = at(point);
+    if (past.version() > present.get().version()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "that time is later than the transaction's snapshot",
+          "Try again in a new transaction.",
+          null);
+    }
     return past;
   }
 
@@ -107,7 +117,8 @@ public final class TimeTravel implements TableVersions {
   }
 
   private PastSnapshot at(long version) {
-    PastSnapshot tables = new PastSnapshot(withOwnChangesRecorded(present.get()), version);
+    Snapshot own = withOwnChangesRecorded(present.get());
+    PastSnapshot tables = new PastSnapshot(AsOf.presentFor(version, own, catalog), version);
     versions.put(version, tables);
     return tables;
   }
@@ -115,6 +126,11 @@ public final class TimeTravel implements TableVersions {
   @Override
   public PastSnapshot current() {
     return named().orElseGet(() -> at(present.get().version()));
+  }
+
+  @Override
+  public boolean hasRestoreBetween(long since, long until) {
+    return catalog.leaps().hasRestoreBetween(since, until);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +54,10 @@ class LeaseRenewalTest {
   void testLoadThatMayHaveReadLostCommitsEnds(boolean listed) {
     Lease lease = open(listed);
     store.expire();
-    assertThat(ForcedRecoveries.tryToAdd(entries, leases)).isTrue();
+    assertThat(
+            ForcedRecoveries.tryToAdd(
+                entries, leases, head -> VersionLeaps.planning(entries, head)))
+        .isTrue();
     assertThat(lease.isHeld()).isFalse();
     leases.maintain();
     leases.maintain();
@@ -95,7 +99,10 @@ class LeaseRenewalTest {
       long _ = lease.newPartId();
     }
     store.expire();
-    assertThat(ForcedRecoveries.tryToAdd(entries, leases)).isTrue();
+    assertThat(
+            ForcedRecoveries.tryToAdd(
+                entries, leases, head -> VersionLeaps.planning(entries, head)))
+        .isTrue();
     assertThat(lease.isHeld()).isFalse();
   }
 }

@@ -66,11 +66,21 @@ class TutorialTest {
       sql.run("INSERT INTO burns SELECT 'June fire', geom FROM reserves WHERE name = 'Oak Ridge'");
       sql.run("UPDATE sightings SET species = 'Aix' WHERE species = 'Aix sponsa'");
       sql.run("DELETE FROM sightings WHERE species = 'Ardea alba'");
-      assertThat(run(sql, blocks.getLast()))
-          .containsExactlyInAnyOrder("Oak Ridge|June fire", "Two Ponds|Aix");
+      assertThat(run(sql, blocks.getLast())).containsExactly("Oak Ridge|June fire");
       assertThat(run(sql, blocks.getLast())).isEmpty();
       assertThat(sql.run("SELECT name, count(*) FROM tagged GROUP BY 1 ORDER BY 1"))
           .containsExactly("Heron Marsh|3", "Oak Ridge|3", "Two Ponds|1");
+
+      sql.run(
+          "INSERT INTO sightings SELECT 'Strix', null, geom FROM sightings WHERE species = 'Aix'");
+      sql.run("UPDATE burns SET name = 'July fire'");
+      sql.run("UPDATE reserves SET name = 'Ponds' WHERE name = 'Two Ponds'");
+      sql.run("DELETE FROM reserves WHERE name = 'Oak Ridge'");
+      assertThat(run(sql, blocks.getLast())).containsExactly("Ponds|Strix");
+      assertThat(sql.run("SELECT name, count(*) FROM tagged GROUP BY 1 ORDER BY 1"))
+          .containsExactly("Heron Marsh|3", "Ponds|2");
+      assertThat(run(sql, blocks.getFirst())).isEmpty();
+      assertThat(run(sql, blocks.getLast())).isEmpty();
     }
   }
 

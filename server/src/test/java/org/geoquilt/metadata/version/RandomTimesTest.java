@@ -1,0 +1,167 @@
+package org.geoquilt.metadata.version;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import org.geoquilt.catalog.History;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.entry.CatalogEntries;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.zookeeper.MemoryStore;
+import org.geoquilt.metadata.zookeeper.TransactionClock;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks that a time or a number means the version that it meant, or is refused. The store's clock
+ * is years from the writers', so their stamps can have no part in a right answer.
+ */
+class RandomTimesTest {
+  private Instant now = Instant.parse("2040-01-01T00:00:00Z");
+  private Duration error = Duration.ZERO;
+  private final TransactionClock clock = new TransactionClock(() -> now.plus(error), 0);
+  private final MemoryStore store = new MemoryStore(Map.of(), this::tick);
+  private final Catalog catalog = new Catalog(store.connect());
+  private final CommitTimes times = new CommitTimes(new CatalogEntries(store.connect()), 1000, 7);
+
+  /** The latest version at some true times. */
+  private final TreeMap<Instant, Long> moments = new TreeMap<>();
+
+  private long tick() {
+    now = now.plusNanos(50_000);
+    return clock.next();
+  }
+
+  @BeforeEach
+  void create() {
+    catalog.create();
+    commit();
+  }
+
+  private long commit() {
+    try (Lease lease = catalog.openWrite()) {
+      History history = History.NONE.withRetention(Duration.ofDays(1), 0);
+      return catalog
+          .update(
+              lease,
+              head -> new CatalogChange(head.withVersion(head.version() + 1).withHistory(history)))
+          .version();
+    }
+  }
+
+  /** Commits, pauses and archives at random, and returns the moments in between. */
+  private List<Instant> run(int steps, Random random) {
+    List<Instant> added = new ArrayList<>();
+    for (int step = 0; step < steps; step++) {
+      commit();
+      now = now.plusMillis(random.nextInt(1, 500));
+      added.add(now);
+      moments.put(now, catalog.latest().version());
+      now = now.plusMillis(random.nextInt(1, 500));
+      if (random.nextInt(4) == 0) {
+        Snapshot latest = catalog.latest();
+        times.archive(latest.version(), latest.history());
+        catalog.trimVersions(0);
+      }
+    }
+    return added;
+  }
+
+  private Optional<Long> resolve(Instant time) {
+    times.invalidateCache();
+    try {
+      return times.versionAt(time, catalog.latest());
+    } catch (SqlException refusal) {
+      assertThat(refusal.state()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+      return Optional.empty();
+    }
+  }
+
+  private void requireKnown(List<Instant> some) {
+    some.forEach(time -> assertThat(resolve(time)).as("%s", time).contains(moments.get(time)));
+  }
+
+  @Test
+  void testResolvedTimeStaysThoughTheClockStepsBack() {
+    Random random = new Random(1);
+    for (int step = 0; step < 300; step++) {
+      error = Duration.ofMillis(-random.nextInt(3));
+      Instant time = now.plus(error);
+      moments.put(time, resolve(time).orElseThrow());
+      error = Duration.ofMillis(-random.nextInt(4000));
+      commit();
+      now = now.plusSeconds(1);
+    }
+    requireKnown(List.copyOf(moments.keySet()));
+  }
+
+  /** All clocks jump for a few commits, and come back. */
+  @ParameterizedTest
+  @ValueSource(longs = {20, -20, 600, -600, 2_592_000, -2_592_000, 34_560_000})
+  void testTimesAroundAJumpOfAllClocksAreRightOrRefused(long seconds) {
+    Random random = new Random(seconds);
+    List<Instant> before = run(60, random);
+    error = Duration.ofSeconds(seconds);
+    run(random.nextInt(1, 5), random);
+    error = Duration.ZERO;
+    assertThat(times.isAheadOfClocks(catalog.latest(), now)).isEqualTo(seconds > 0);
+    List<Instant> after = run(60, random);
+
+    List<Instant> known = new ArrayList<>(before.subList(0, 59));
+    known.addAll(after);
+    assertThat(known.stream().filter(time -> resolve(time).isEmpty()))
+        .as("only the seconds that the clocks showed twice are unknown")
+        .hasSizeLessThanOrEqualTo(Math.abs(seconds) < 60 ? 8 : 0);
+    known.forEach(
+        time -> resolve(time).ifPresent(found -> assertThat(found).isEqualTo(moments.get(time))));
+  }
+
+  @Test
+  void testNumbersAndTimesOfALostHistoryAreRefused() {
+    Random random = new Random(1);
+    List<Instant> kept = run(20, random);
+    long fork = catalog.latest().version();
+    catalog.acceptLoss();
+    long meanwhile = commit();
+    catalog.leaps().makePlanned();
+    catalog.leaps().makePlanned();
+    long landed = catalog.latest().version();
+    List<Instant> later = run(20, random);
+
+    assertThat(resolve(kept.removeLast())).isEmpty();
+    requireKnown(kept);
+    requireKnown(later);
+    VersionLeaps leaps = catalog.leaps();
+    long head = catalog.latest().version();
+    for (long number : List.of(fork, meanwhile, fork + 1_000_000_000, landed - 1, landed, head)) {
+      assertThat(catchThrowable(() -> leaps.requireOwn(number, head)) == null)
+          .isEqualTo(number == fork || number >= landed);
+    }
+    assertThat(leaps.between(fork, landed + 1)).containsExactly(meanwhile, landed, landed + 1);
+    assertThat(leaps.distance(fork, head)).isEqualTo(22);
+    assertThat(leaps.stepBack(head, 22)).isEqualTo(fork);
+  }
+
+  @Test
+  void testRestoreKeepsTheClustersOwnTimes() {
+    Random random = new Random(1);
+    run(5, random);
+    catalog.leaps().leapBeyond(1L << 50);
+    run(5, random);
+    assertThat(catalog.latest().version()).isGreaterThan(1L << 50);
+    requireKnown(List.copyOf(moments.keySet()));
+  }
+}
