@@ -110,27 +110,24 @@ record ExampleQuery(String title, String sql) {
             .formatted(labels(areas), shape(areas), shape(others), name(areas), name(others)));
   }
 
+  /** Each row is counted by itself, since no column is known to be a key. */
   private static ExampleQuery count(MapLayer main, MapLayer areas) {
     return new ExampleQuery(
         "Rank %s by %s".formatted(areas.name(), main.name()),
         """
-        WITH counted AS (
-          SELECT a.%1$s, count(*) AS total
-          FROM %2$s s
-          JOIN %3$s a ON ST_Intersects(a.%4$s, s.%5$s)
-          GROUP BY a.%1$s)
-        SELECT %6$s, c.total, a.%4$s
-        FROM %3$s a JOIN counted c ON c.%1$s = a.%1$s
-        ORDER BY c.total DESC
+        SELECT %1$s,
+               (SELECT count(*) FROM %2$s s WHERE ST_Intersects(a.%4$s, s.%5$s)) AS total,
+               a.%4$s
+        FROM %3$s a
+        ORDER BY total DESC
         LIMIT 1000;\
         """
             .formatted(
-                Quoting.nameIfNeeded(areas.attributes(1).getFirst()),
+                labels(areas),
                 name(main),
                 name(areas),
                 shape(areas),
-                shape(main),
-                labels(areas)));
+                shape(main)));
   }
 
   private static ExampleQuery near(MapLayer main, MapLayer areas) {

@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import org.geoquilt.data.raster.Raster;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +61,7 @@ final class JsonRows {
       case null -> null;
       case Geometry geometry ->
           new Shape(label(geometry), drawable(geometry, type == Type.GEOGRAPHY));
+      case byte[] bytes when type == Type.RASTER -> label(Raster.of(bytes));
       default -> TextFormat.print(type, value);
     };
   }
@@ -69,6 +71,11 @@ final class JsonRows {
         ? WktWriter.iso(geometry, LABEL_DECIMALS)
         : String.format(
             Locale.ROOT, "%s, %,d points", geometry.getGeometryType(), geometry.getNumPoints());
+  }
+
+  private static String label(Raster raster) {
+    return String.format(
+        Locale.ROOT, "Raster, %,d by %,d pixels, %d %s", raster.width, raster.height, raster.bandCount, raster.bandCount == 1 ? "band" : "bands");
   }
 
   private String drawable(Geometry geometry, boolean isSpherical) {

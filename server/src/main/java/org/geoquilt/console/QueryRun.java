@@ -59,6 +59,10 @@ final class QueryRun {
   /** Tells which statement of a script is running; null if there is only one, or none runs. */
   private String position;
 
+  /** The shares of the script's statements that have ended, and of the one that runs. */
+  private double shareEnded;
+
+  private double shareRunning = 1;
   private boolean hasUncommittedWrites;
   private boolean hasCommittedWrites;
 
@@ -97,6 +101,7 @@ final class QueryRun {
       if (commands.size() > 1) {
         position = "The error is in statement %d of %d.".formatted(at + 1, commands.size());
       }
+      noteStatement(at, commands.size());
       tag = run(commands.get(at), at == stoppable);
     }
     position = null;
@@ -107,6 +112,11 @@ final class QueryRun {
     }
     return new RunEvent.Done(
         rollsBack ? "ROLLBACK" : tag, truncated, script.isDownloadable(), notices);
+  }
+
+  private synchronized void noteStatement(int at, int count) {
+    shareEnded = (double) at / count;
+    shareRunning = 1.0 / count;
   }
 
   /** Returns the command's tag. */
@@ -204,7 +214,12 @@ final class QueryRun {
   }
 
   private synchronized RunEvent progress() {
-    return hasQueried && !hidesWork ? usage.total() : new RunEvent.Pulse();
+    if (!hasQueried || hidesWork) {
+      return new RunEvent.Pulse();
+    }
+    RunEvent.Work work = usage.total();
+    double share = shareEnded + shareRunning * work.progress();
+    return new RunEvent.Work(work.cpuNanos(), work.exchangedBytes(), work.retries(), share);
   }
 
   /**

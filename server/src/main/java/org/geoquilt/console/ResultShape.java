@@ -1,5 +1,6 @@
 package org.geoquilt.console;
 
+import org.geoquilt.crs.MapTracer;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.data.type.Dimensions;
@@ -39,14 +40,16 @@ final class ResultShape {
     try {
       Geometry degrees = reprojection.transform(shape, Geometries.WGS_84);
       Box box = Box.of(degrees);
+      // As in a table's layer, a longitude of 200 is one of -160.
+      boolean wraps = Reprojection.isLonLat(shape.getSRID()) && (box.minX() < -180 || box.maxX() > 180);
       if (!isOnEarth(box, shape.getSRID())) {
         return null;
-      } else if (shape.getDimension() == 0) {
+      } else if (shape.getDimension() == 0 && !wraps) {
         return degrees;
       }
       double size = Math.max(box.maxX() - box.minX(), box.maxY() - box.minY());
       double tolerance = Math.max(LEAST_TOLERANCE, DETAIL * size);
-      if (isSpherical || !Reprojection.isLonLat(shape.getSRID())) {
+      if (isSpherical || wraps || !Reprojection.isLonLat(shape.getSRID())) {
         degrees = reprojection.traced(shape, isSpherical, EARTH, tolerance);
       }
       return degrees == null ? null : bend(degrees, tolerance);
@@ -58,7 +61,8 @@ final class ResultShape {
 
   /** A shape without a reference system is taken for degrees only if all of it can be. */
   private static boolean isOnEarth(Box degrees, int srid) {
-    return EARTH.intersects(degrees) && (srid != 0 || DEGREES.contains(degrees));
+    boolean meets = Reprojection.isLonLat(srid) ? !MapTracer.turnsInto(EARTH, degrees, srid).isEmpty() : EARTH.intersects(degrees);
+    return meets && (srid != 0 || DEGREES.contains(degrees));
   }
 
   /** Divides the edges, which are straight in degrees, until they are so in Web Mercator too. */

@@ -80,12 +80,22 @@ export const cancel = (id) => call("cancel", { id }, "").catch(() => {});
 /** Stops a query of system.queries, at whichever gateway. False if it had ended. */
 export const stop = async (query) => (await call("stop", { query }, "")).json();
 
+/** Ends a session, and so undoes its open transaction. False if it had ended. */
+export async function terminate(pid) {
+  let found = false;
+  for await (const { rows } of events(newId(), `SELECT pg_terminate_backend(${Number(pid)})`)) found ||= rows?.[0][0] === "t";
+  return found;
+}
+
 /** The events of a run, up to and including Done. Only the gateway's own word proves that it failed. */
 export async function* run(id, sql) {
   sessionStorage.setItem(UNANSWERED, id);
   try {
     login.noteOutcome(null);
-    yield* events(id, sql);
+    for await (const event of events(id, sql)) {
+      if (event.event === "Done") login.noteOutcome(event.tag);
+      yield event;
+    }
     sessionStorage.removeItem(UNANSWERED);
   } catch (error) {
     if (!error.code) throw unanswered();
@@ -105,7 +115,6 @@ async function* events(id, sql) {
     unfinished = lines.pop();
     for (const event of lines.map((line) => JSON.parse(line))) {
       if (event.event === "Failure") throw failure(event);
-      if (event.event === "Done") login.noteOutcome(event.tag);
       yield event;
       if (event.event === "Done") return;
     }

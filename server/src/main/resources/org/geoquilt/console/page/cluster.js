@@ -4,6 +4,7 @@ import { ofWorker } from "./colours.js";
 import { bar, byId, cell, element, empty, figures, row, table } from "./dom.js";
 import { bytes, compact, count, duration, naturally, plural } from "./format.js";
 import * as quilt from "./quilt.js";
+import { repeatedPresses } from "./run-gestures.js";
 
 const LATEST = 8;
 const LATEST_FILTERED = 50;
@@ -53,11 +54,11 @@ function showSummary(workers, tiles) {
   }));
 }
 
-/** That a user may not see the cluster is no fault of the cluster. */
+/** The last survey may no longer be true, so it goes. That a user may not see the cluster is no fault of the cluster. */
 function showFailure({ code, message }) {
-  if (code !== api.DENIED) return showHealth("bad", message);
-  showHealth("", "");
-  quilt.update([]);
+  showHealth(...(code === api.DENIED ? ["", ""] : ["bad", message]));
+  if (code === api.DENIED) quilt.update([]);
+  byId("query-filter").oninput = null;
   ["summary", "coordinators", "queries", "loads"].forEach((id) => byId(id).replaceChildren());
   update("workers", empty(message));
 }
@@ -90,10 +91,14 @@ function matches(query, words) {
 
 export const remark = (text) => (byId("query-remark").textContent = text);
 
+/** After a stop the next query moves up, under the pointer. */
+const isRepeated = repeatedPresses();
+
 function stopButton(query) {
   const onclick = (event) => {
     event.stopPropagation();
-    api.stop(query.id)
+    if (isRepeated(event)) return;
+    (query.state === "uncommitted" ? api.terminate(query.pid) : api.stop(query.id))
       .then((found) => remark(found ? `Stopped a query of ${query.user_name}.` : "It had ended."))
       .catch((error) => remark(error.message))
       .finally(refresh);
@@ -102,10 +107,18 @@ function stopButton(query) {
   return element("button", { className: "stop", value: query.id, onclick, onkeydown }, "Stop");
 }
 
+const awaitedPids = (query) => (query.waits_for?.match(/\d+/g) ?? []).map(Number);
+
+/** Returns the queries that run, and the last uncommitted write of each session that another waits for. */
+function activeAmong(queries) {
+  const blocking = queries.flatMap(awaitedPids).map((pid) => queries.findLast((query) => query.pid === pid && query.state === "uncommitted"));
+  return new Set([...queries.filter((query) => !ENDED.includes(query.state)), ...blocking]);
+}
+
 /** Names the sessions whose locks a write waits for, with their users where those are listed. */
 function waitOf(query, queries) {
-  const holders = (query.waits_for?.match(/\d+/g) ?? []).map((pid) =>
-    [`pid ${pid}`, queries.findLast((other) => other.pid === Number(pid))?.user_name].filter(Boolean).join(" of "));
+  const holders = awaitedPids(query).map((pid) =>
+    [`pid ${pid}`, queries.findLast((other) => other.pid === pid)?.user_name].filter(Boolean).join(" of "));
   return holders.length > 0 ? `Waits for ${holders.join(", ")}: ` : "";
 }
 
@@ -113,9 +126,10 @@ function showQueries(queries, inspect) {
   byId("query-filter").oninput = () => showQueries(queries, inspect);
   const words = byId("query-filter").value.toLowerCase().split(/\s+/).filter(Boolean);
   const wanted = queries.filter((query) => matches(query, words));
-  const running = wanted.filter((query) => !ENDED.includes(query.state));
+  const active = activeAmong(queries);
+  const running = [...active].filter((query) => wanted.includes(query));
   const ended = wanted
-    .filter((query) => ENDED.includes(query.state) && query.application_name !== "console map")
+    .filter((query) => !active.has(query) && query.application_name !== "console map")
     .slice(words.length > 0 ? -LATEST_FILTERED : -LATEST)
     .reverse();
   const rows = [...running, ...ended].map((query) =>
@@ -126,7 +140,7 @@ function showQueries(queries, inspect) {
       number(query.cpu_ms === null ? null : query.cpu_ms + query.gateway_cpu_ms, duration),
       number(query.peak_memory_bytes, bytes),
       number(query.exchanged_bytes, bytes),
-      cell("", ...(ENDED.includes(query.state) ? [] : [stopButton(query)])),
+      cell("", ...(active.has(query) ? [stopButton(query)] : [])),
       element("td", { className: "sql", title: `${query.application_name}\n${query.sql}` }, waitOf(query, queries) + query.sql),
     ], () => inspect(query)));
   // A button that is replaced between the press and the release gets no click.
@@ -163,7 +177,7 @@ export async function watch(inspect) {
   for (;;) {
     const started = performance.now();
     const woken = new Promise((resolve) => (wake = resolve));
-    const doubt = setTimeout(() => showHealth("bad", "no answer from the gateway"), PATIENCE_MILLIS);
+    const doubt = setTimeout(() => showFailure({ message: "no answer from the gateway" }), PATIENCE_MILLIS);
     const error = document.hidden ? null : await survey(inspect).then(() => null, (thrown) => thrown);
     clearTimeout(doubt);
     if (error) showFailure(error);

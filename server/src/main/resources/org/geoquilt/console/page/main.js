@@ -89,7 +89,7 @@ async function run(sql) {
 function inspect(recorded) {
   if (query.isBusy()) return cluster.remark("Wait for this page's own query, or cancel it.");
   chooseView("query");
-  editor.replace(recorded.sql);
+  if (recorded.sql !== query.HIDDEN_SQL) editor.replace(recorded.sql);
   query.inspect(recorded);
 }
 

@@ -69,19 +69,29 @@ export function addShapes(id, depth, layers, pairs) {
 
 export const feature = (geometry, properties = {}) => ({ type: "Feature", geometry, properties });
 
-/** West, south, east and north of GeoJSON shapes, within the world; null if they have no vertex. */
-export function extentOf(shapes) {
+/** West, south, east and north of GeoJSON shapes, with each longitude moved by `turn`; null if they have no vertex. */
+function boxOf(shapes, turn) {
   const box = [Infinity, Infinity, -Infinity, -Infinity];
-  const visit = (part) => {
+  const visit = (part, path) => {
     if (part.type) return visit(part.geometries ?? part.coordinates);
-    if (typeof part[0] !== "number") return part.forEach(visit);
-    [clamp(part[0], 180), clamp(part[1], MAX_LATITUDE)].forEach((value, axis) => {
+    if (typeof part[0] !== "number") return part.forEach((inner) => visit(inner, part));
+    [clamp(part[0], 180) + turn(path ?? [part]), clamp(part[1], MAX_LATITUDE)].forEach((value, axis) => {
       box[axis] = Math.min(box[axis], value);
       box[axis + 2] = Math.max(box[axis + 2], value);
     });
   };
   visit(shapes);
   return box[0] <= box[2] ? box : null;
+}
+
+/** The box of GeoJSON shapes within the world. */
+export const extentOf = (shapes) => boxOf(shapes, () => 0);
+
+/** The same, but its east lies beyond 180 if all the shapes lie near the date line, on both of its sides. */
+export function viewOf(shapes) {
+  const plain = extentOf(shapes);
+  const across = boxOf(shapes, ([[longitude]]) => (longitude < 0 ? 360 : 0));
+  return plain && 2 * (across[2] - across[0]) < plain[2] - plain[0] ? across : plain;
 }
 
 /** Whether all of a shape lies nearer to a pole than the map reaches. */
@@ -94,6 +104,7 @@ export function show(extent, { duration = 0, margin = 0 } = {}) {
   if (!map || !extent) return;
   const extra = margin * Math.min(byId("map").clientWidth, byId("map").clientHeight);
   const padding = { top: 56 + extra, right: 24 + extra, bottom: 40 + extra, left: 24 + extra };
+  map.setRenderWorldCopies(extent[2] > 180);
   map.fitBounds(extent, { padding, maxZoom: 15, duration });
 }
 

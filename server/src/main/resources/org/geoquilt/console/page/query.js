@@ -10,6 +10,10 @@ const VERDICTS = { [api.CANCELLED]: "Cancelled", [api.OUTCOME_UNKNOWN]: "Outcome
 /** These tags say no more than the count of rows does. */
 const QUERY_TAG = /^(SELECT|SHOW|EXPLAIN|FETCH)/;
 
+/** A row of system.queries has this in place of another user's SQL, and at most so many characters of any. */
+export const HIDDEN_SQL = "<insufficient privilege>";
+const RECORDED_CHARACTERS = 8192;
+
 let activeId = null;
 let downloadable = null;
 
@@ -122,7 +126,7 @@ export const run = (sql) =>
         work = event.event === "Work" ? event : work;
         output.showWork(millis, work);
         byId("progress").value = work?.progress ?? 0;
-        const percent = work && `${Math.floor(100 * work.progress)}%`;
+        const percent = work && `${Math.min(99, Math.floor(100 * work.progress))}%`;
         report(["Running", percent, progress(result, work, millis)].filter(Boolean).join(" · "));
       }
     }
@@ -136,7 +140,10 @@ export const inspect = (query) =>
     chooseOutput("profile");
     output.showRecordedWork(query);
     report(`A query of ${query.application_name || "another client"}, ${query.state}`);
-    output.showPlan(await api.plan(query.sql));
+    if (query.sql === HIDDEN_SQL) return say("", ["Only an administrator can see another user's SQL."]);
+    if (query.sql.length >= RECORDED_CHARACTERS) return say("", ["The editor has only the beginning of this SQL. The rest was not recorded."]);
+    // That the text has no plan here and now says nothing of how the query ended.
+    await api.plan(query.sql).then(output.showPlan, ({ message }) => say("", [`Its plan cannot be shown: ${message}`]));
   });
 
 const download = (format) =>

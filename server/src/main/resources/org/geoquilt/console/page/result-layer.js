@@ -2,7 +2,7 @@
 import { COOL, along, distinct } from "./colours.js";
 import { element, swatch } from "./dom.js";
 import { compact } from "./format.js";
-import { IS_AREA, IS_POINT, addShapes, describe, extentOf, feature, isPolar, legend, rampKey, show } from "./map.js";
+import { IS_AREA, IS_POINT, addShapes, describe, feature, isPolar, legend, rampKey, show, viewOf } from "./map.js";
 
 const MAX_CATEGORIES = 8;
 const OTHER = "#77839b";
@@ -53,7 +53,7 @@ function byCategory(values) {
   return {
     colour: (value) => colours.get(value) ?? OTHER,
     key: [element("div", { className: "keys" },
-      ...keys.map(([value, colour]) => element("span", {}, swatch(colour), value ?? "null")))],
+      ...keys.map(([value, colour]) => element("span", { title: value ?? "" }, swatch(colour), value ?? "null")))],
   };
 }
 
@@ -86,7 +86,7 @@ export function draw({ columns, rows: all }) {
   const chosen = columns.findLastIndex(({ kind }) => kind !== "shape");
   if (chosen < 0 || rows.length === 0) redraw();
   else colourBy(chosen);
-  show(extentOf(drawn.features.map(({ geometry }) => geometry)));
+  show(viewOf(drawn.features.map(({ geometry }) => geometry)));
   return { undrawn: placed.length - rows.length, polar: rows.filter((row) => isPolar(row[spatial].shape)).length };
 }
 
@@ -95,7 +95,7 @@ export function mark(columns, row) {
   const shapes = row.filter((value) => value?.shape).slice(0, 1).map(({ shape }) => shape);
   describe(pairs(columns, row));
   showMark(shapes.map((shape) => feature(shape)));
-  show(extentOf(shapes), { duration: 400, margin: 0.25 });
+  show(viewOf(shapes), { duration: 400, margin: 0.25 });
 }
 
 export function setVisible(shown) {

@@ -1,17 +1,28 @@
-// Which presses of Run and Ctrl-Enter ask for a run. A write can end between the halves of a double click.
+// Which presses ask for something. A write can end, or a list can move on, between the halves of a double click.
 import { byId } from "./dom.js";
 import * as editor from "./editor.js";
 
 /** Most systems take two clicks within this time for a double click. */
 const DOUBLE_PRESS_MILLIS = 500;
 
+/** Returns a test of whether a press repeats the one before it, wherever that fell. */
+export function repeatedPresses() {
+  let last = -Infinity;
+  return ({ detail: clicks, timeStamp }) => {
+    const repeats = clicks > 1 || timeStamp - last < DOUBLE_PRESS_MILLIS;
+    last = timeStamp;
+    return repeats;
+  };
+}
+
 /** Calls `run` with the editor's SQL, once for a double click or for keys that are held down. */
 export function whenAsked(run) {
-  let last = null;
-  const press = ({ detail: clicks, timeStamp }) => {
+  const isRepeated = repeatedPresses();
+  let lastSql = null;
+  const press = (event) => {
     const sql = editor.text();
-    const repeats = sql === last?.sql && (clicks > 1 || timeStamp - last.timeStamp < DOUBLE_PRESS_MILLIS);
-    last = { sql, timeStamp };
+    const repeats = isRepeated(event) && sql === lastSql;
+    lastSql = sql;
     if (!repeats) run(sql);
   };
   byId("run").onclick = press;
