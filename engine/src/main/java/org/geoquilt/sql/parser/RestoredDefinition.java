@@ -66,6 +66,7 @@ record RestoredDefinition(String kind, String name) {
           Statement.CreateSequence _,
           Statement.CreateFunction _,
           Statement.CreateIndex _,
+          Statement.ChangeRights(_, RightsChange.CreatePolicy _),
           Statement.ChangeRights(_, RightsChange.RelationOwner _) ->
           new Statement.RestoreDefinition((Statement.Definition) statement);
       default -> statement;

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +79,7 @@ public final class FunctionText {
     for (CallSite call : FunctionBody.parse(body).calls().values()) {
       for (ViewSource source : function.sources()) {
         if (ViewText.relationOf(source, namespace) instanceof UserFunction used
+            && !ShadowedCalls.OWN.equals(source.schema())
             && call.name()
                 .equals((source.schema() == null ? "" : source.schema() + ".") + used.bareName())) {
           edits.rename(call, used.qualifiedName(namespace));
@@ -85,6 +87,13 @@ public final class FunctionText {
       }
     }
     return withBody(function, edits.result());
+  }
+
+  /** Rewrites a RETURN body, as a query, and leaves any other function as it is. */
+  static UserFunction mapBody(UserFunction function, UnaryOperator<List<Token>> rewrite) {
+    return startOfBody(function) < 0
+        ? function
+        : withBody(function, rewrite.apply(FunctionDefinition.of(function).body()));
   }
 
   private static UserFunction withBody(UserFunction function, List<Token> query) {

@@ -91,7 +91,8 @@ public record NameResolver(NameEnvironment environment, SearchPath path) {
       return List.of();
     }
     Map<String, UserFunction> found = new LinkedHashMap<>();
-    for (String schema : point < 0 ? path.schemas() : List.of(called.substring(0, point))) {
+    for (String written : point < 0 ? path.schemas() : List.of(called.substring(0, point))) {
+      String schema = point > 0 && written.equals(ShadowedCalls.OWN) ? TableName.PUBLIC : written;
       if (canUse(schema)) {
         storedSchema(schema).stream()
             .flatMap(

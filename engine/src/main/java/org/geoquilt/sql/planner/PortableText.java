@@ -159,6 +159,9 @@ public record PortableText(NameEnvironment session) {
       Token token = query.get(at);
       if (databases.contains(at) || databases.contains(at - 1)) {
         continue;
+      } else if (token.is(ShadowedCalls.OWN) && at + 1 < to && query.get(at + 1).is(".")) {
+        qualified.addAll(Lexer.tokens(TableName.PUBLIC));
+        continue;
       } else if (operators.contains(at) && !query.get(at - 1).is(".")) {
         qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
         continue;

@@ -122,8 +122,9 @@ public final class ViewText {
 
   /** The view's query, with the present full name of each relation that a literal names. */
   static List<Token> tokens(TableRule.View view, Namespace namespace) {
+    List<Token> query = ShadowedCalls.bound(Lexer.tokens(view.query()), view.sources(), namespace);
     return SequenceLiterals.replace(
-        RegclassLiterals.qualified(Lexer.tokens(view.query()), view.sources(), namespace),
+        RegclassLiterals.qualified(query, view.sources(), namespace),
         name ->
             sourceOf(name, view.sources())
                 .flatMap(source -> namespace.sequence(source.oid()))

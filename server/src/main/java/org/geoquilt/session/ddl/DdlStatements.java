@@ -1,5 +1,7 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.sql.statement.RightsChange;
+import org.geoquilt.sql.planner.ShadowedCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -162,6 +164,8 @@ public final class DdlStatements {
       }
       case Statement.RestoreDefinition(Statement.CreateIndex index) ->
           new IndexStatements(context, names).restore(index);
+      case Statement.RestoreDefinition(Statement.ChangeRights(String tag, RightsChange.CreatePolicy policy)) ->
+          define(new Statement.ChangeRights(tag, ShadowedCalls.restored(policy, context.snapshot().namespace())));
       case Statement.RestoreDefinition(var definition) -> define(definition);
       case Statement.RestorePosition position -> sequences.restore(position);
       case Statement.RestoreOwner owner -> sequences.restore(owner);
@@ -207,6 +211,7 @@ public final class DdlStatements {
     List<Column> columns = view.columns();
     List<TableRule> rules = List.of();
     try {
+      rows = ShadowedCalls.restored(rows, context.snapshot().namespace());
       rules = viewOf(schema, rows, view.materialised());
       if (columns == null) {
         columns = Planner.columnsOfEarlierView(rows, new DescribingEnvironment(context));

@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.sql.planner.ShadowedCalls;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import java.util.Arrays;
@@ -47,8 +48,10 @@ record FunctionStatements(StatementContext context) {
     context.transaction().keep(create.definition().length());
     load.ddl().put(function);
     try {
-      FunctionCheck.requireValid(function, context);
-      load.ddl().put(FunctionText.bind(function, context));
+      UserFunction meant =
+          create.restored() ? ShadowedCalls.restored(function, context.snapshot().namespace()) : function;
+      FunctionCheck.requireValid(meant, context);
+      load.ddl().put(FunctionText.bind(meant, context));
     } catch (SqlException invalid) {
       // A dump may make a function before what it names. Such a body is then not bound.
       if (!invalid.blamesStatement()

@@ -1,5 +1,6 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.sql.planner.ShadowedCalls;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -130,7 +131,7 @@ public record SchemaDump(
 
   private static void addFunction(UserFunction function, Namespace namespace, List<Object[]> rows) {
     String sql =
-        orStored(() -> FunctionText.current(function, namespace), function)
+        orStored(() -> ShadowedCalls.forBackup(FunctionText.current(function, namespace), namespace), function)
             .createStatement(namespace);
     rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
     if (!function.comment().isEmpty()) {
@@ -313,9 +314,10 @@ public record SchemaDump(
 
   private String withCasts(
       String start, String stored, List<ViewSource> sources, Namespace namespace) {
-    return sources.isEmpty()
+    String cast = sources.isEmpty()
         ? stored
         : CallBinding.forDump(start, stored, sources, session, namespace);
+    return ShadowedCalls.forBackup(start, cast, namespace);
   }
 
   private String create(Table table, TableName name, Namespace namespace) {
