@@ -121,10 +121,18 @@ public final class LabelLookup {
    * producer is another user's.
    */
   public void checkNotCommitted(String label, String user) {
-    Optional<LoadRecord> earlier = committed(label).or(() -> lastLoadOfAnother(label, user));
+    Optional<LoadRecord> earlier = obstacle(label, user);
     if (earlier.isPresent()) {
       throw earlier.get().refusalFor(user);
     }
+  }
+
+  boolean isTaken(String label, String user) {
+    return obstacle(label, user).isPresent();
+  }
+
+  private Optional<LoadRecord> obstacle(String label, String user) {
+    return committed(label).or(() -> lastLoadOfAnother(label, user));
   }
 
   private Optional<LoadRecord> lastLoadOfAnother(String label, String user) {

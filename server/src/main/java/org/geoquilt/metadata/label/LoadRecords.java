@@ -107,6 +107,19 @@ public final class LoadRecords {
     return label == null ? Optional.empty() : lookUp(List.of(label)).committed(label);
   }
 
+  /**
+   * Looks up a label for a user who has no snapshot yet. This node's reads may lag, and a label can
+   * be forgotten. So whatever would refuse the label is read again, after all that came before.
+   */
+  public LabelLookup lookUpWithoutPin(String label, String user) {
+    LabelLookup found = lookUp(List.of(label));
+    if (!found.isTaken(label, user)) {
+      return found;
+    }
+    CatalogEntries.retryUntil(() -> entries.store().tryCatchUp() || entries.catchUp());
+    return lookUp(List.of(label));
+  }
+
   public LabelLookup lookUp(List<String> labels) {
     return lookUp(labels, entries.store()::readAll);
   }

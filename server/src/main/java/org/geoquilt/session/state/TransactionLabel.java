@@ -82,7 +82,7 @@ final class TransactionLabel {
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
       LabelLookup found;
       try (WriteStep.Span _ = WriteStep.LABEL.begin()) {
-        found = catalog.loadRecords().lookUp(List.of(label));
+        found = catalog.loadRecords().lookUpWithoutPin(label, user);
       }
       found.committed(label).ifPresent(this::checkMayOwn);
       found.checkNotCommitted(label, user);

@@ -1,5 +1,7 @@
 package org.geoquilt.metadata.label;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -255,6 +257,33 @@ class LoadRecordsTest {
 
     assertThat(writer.load("producer:feed:1").map(LoadRecord::version))
         .contains(writer.latest().version());
+  }
+
+  @Test
+  void testLaggingReadDoesNotCallAForgottenLabelStored() {
+    String label = "producer:feed:1";
+    load(label);
+    Map<Object, Object> stale = new HashMap<>();
+    AtomicBoolean lags = new AtomicBoolean(true);
+    MetadataStore follower =
+        Reflection.newProxy(
+            MetadataStore.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(connection, arguments);
+              if (method.getName().matches("apply|tryCatchUp")) {
+                lags.set(stale.isEmpty());
+              }
+              return lags.get() && method.getName().equals("readAll")
+                  ? stale.computeIfAbsent(arguments[0], _ -> result)
+                  : result;
+            });
+    LoadRecords lagging = new Catalog(follower).loadRecords();
+    assertThat(lagging.lookUp(List.of(label)).committed(label)).isPresent();
+
+    records.producers().forget("feed");
+
+    assertThat(lagging.lookUp(List.of(label)).committed(label)).isPresent();
+    assertThat(lagging.lookUpWithoutPin(label, "ann").committed(label)).isEmpty();
   }
 
   @Test
