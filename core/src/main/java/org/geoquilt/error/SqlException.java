@@ -55,6 +55,16 @@ public final class SqlException extends RuntimeException {
     return Set.of("0A", "21", "22", "3F", "42", "54", "55").contains(code.substring(0, 2));
   }
 
+  /**
+   * Throws it again unless it blames the statement. A checkpoint may stop any loop, so a handler
+   * that would draw a conclusion from an error, or report another in its place, calls this first.
+   */
+  public void rethrowIfOfTheMoment() {
+    if (!blamesStatement()) {
+      throw this;
+    }
+  }
+
   public SqlState state() {
     return state;
   }

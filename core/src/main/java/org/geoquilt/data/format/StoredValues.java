@@ -78,6 +78,7 @@ public final class StoredValues {
     try {
       return TextFormat.parseLong(type, text, from, to);
     } catch (SqlException refused) {
+      refused.rethrowIfOfTheMoment();
       Matcher parts = PRINTED_TIME.matcher(new String(text, from, to - from, UTF_8));
       if (!parts.matches() || (type == Type.DATE) != (parts.group("time") == null)) {
         throw refused;

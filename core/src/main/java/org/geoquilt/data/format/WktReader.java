@@ -179,6 +179,7 @@ public final class WktReader {
     try {
       return NumberText.parseFloating(Type.DOUBLE, text, from, at);
     } catch (SqlException e) {
+      e.rethrowIfOfTheMoment();
       throw malformed("parse error - invalid geometry");
     }
   }

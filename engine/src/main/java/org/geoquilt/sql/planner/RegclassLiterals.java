@@ -153,7 +153,8 @@ public final class RegclassLiterals {
                           : each)
               .toList();
       return Optional.of(SequenceLiterals.parse(Token.written(quoted)));
-    } catch (SqlException _) {
+    } catch (SqlException noName) {
+      noName.rethrowIfOfTheMoment();
       return Optional.empty();
     }
   }

@@ -198,6 +198,7 @@ public final class TimeLiterals {
           SessionZone.during(author, () -> TextFormat.parse(type, written)),
           SessionZone.during(reader, () -> TextFormat.parse(type, read)));
     } catch (SqlException unreadable) {
+      unreadable.rethrowIfOfTheMoment();
       return false;
     }
   }

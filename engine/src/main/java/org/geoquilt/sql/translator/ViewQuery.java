@@ -83,7 +83,8 @@ public record ViewQuery(
       }
       try {
         return SessionZone.withUtcLiterals(translation);
-      } catch (SqlException _) {
+      } catch (SqlException again) {
+        again.rethrowIfOfTheMoment();
         throw error;
       }
     }
