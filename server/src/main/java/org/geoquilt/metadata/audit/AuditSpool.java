@@ -1,5 +1,7 @@
 package org.geoquilt.metadata.audit;
 
+import org.geoquilt.metadata.entry.EntryFormat;
+import com.google.protobuf.WireFormat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +23,9 @@ final class AuditSpool {
 
   private static final String FILE = "audit-spool";
 
+  private static final int TAG_OF_EVENTS =
+      CatalogProto.AuditPage.EVENTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
   /** A hung disk must not keep an operator out either. */
   private static final Duration DISK_WAIT = Duration.ofSeconds(2);
 
@@ -36,14 +41,22 @@ final class AuditSpool {
     Path file = volume.path().resolve(FILE);
     try {
       if (Files.exists(file)) {
-        saved = AuditLog.eventsOf(CatalogProto.AuditPage.parseFrom(Files.readAllBytes(file)));
+        saved = AuditLog.eventsOf(read(Files.readAllBytes(file)));
       }
-    } catch (IOException failure) {
-      LOG.error("The audit records in {} cannot be read", file, failure);
+    } catch (IOException | RuntimeException failure) {
+      boolean isAside = file.toFile().renameTo(file.resolveSibling(FILE + ".corrupt").toFile());
+      LOG.error("The audit records in {} cannot be read{}", file, isAside ? ", and are set aside" : "", failure);
     }
     for (AuditEvent event : saved) {
       var _ = writer.add(event);
     }
+  }
+
+  /** The file is framed as an entry of the catalog is. Up to release 0.5 it was the bare message. */
+  private static CatalogProto.AuditPage read(byte[] bytes) throws IOException {
+    return bytes.length == 0 || bytes[0] == TAG_OF_EVENTS
+        ? CatalogProto.AuditPage.parseFrom(bytes)
+        : EntryFormat.decode(FILE, bytes, CatalogProto.AuditPage.parser());
   }
 
   /** Makes the file hold the writer's pending records, and waits a moment for that. */
@@ -55,7 +68,7 @@ final class AuditSpool {
     List<AuditEvent> pending = writer.pending();
     try {
       if (!pending.equals(saved)) {
-        volume.createDirectories().replaceFile(FILE, AuditLog.page(pending).toByteArray());
+        volume.createDirectories().replaceFile(FILE, EntryFormat.encode(AuditLog.page(pending)));
         saved = pending;
       }
     } catch (IOException failure) {

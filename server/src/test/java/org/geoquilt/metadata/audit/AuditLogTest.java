@@ -1,5 +1,14 @@
 package org.geoquilt.metadata.audit;
 
+import org.geoquilt.error.SqlState;
+import org.geoquilt.error.SqlException;
+import com.google.common.reflect.Reflection;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.storage.disk.Volume;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,6 +26,8 @@ class AuditLogTest {
   private final CatalogEntries entries = new CatalogEntries(ensemble.connect());
   private final AuditLog log = new Catalog(ensemble.connect()).audit();
 
+  @TempDir Path directory;
+
   private static AuditEvent event(AuditEvent.Kind kind, String object, String detail) {
     return AuditEvent.of(kind, "ann", "ann", "ACTION", object, detail);
   }
@@ -27,6 +38,46 @@ class AuditLogTest {
 
   private long total() {
     return log.all().stream().mapToLong(AuditEvent::times).sum();
+  }
+
+  private List<AuditEvent> recovered(byte[] file) throws IOException {
+    Files.write(directory.resolve("audit-spool"), file);
+    AuditWriter writer = new AuditWriter(new CatalogEntries(unreachable()));
+    var _ = new AuditSpool(Volume.of(directory), writer);
+    return writer.pending();
+  }
+
+  private static MetadataStore unreachable() {
+    return Reflection.newProxy(
+        MetadataStore.class,
+        (_, _, _) -> {
+          throw new SqlException(SqlState.UNAVAILABLE, "no coordinator answers");
+        });
+  }
+
+  @Test
+  void testSpoolIsBelievedOnlyIfItIsSound() throws IOException {
+    List<AuditEvent> events = List.of(event(AuditEvent.Kind.RIGHTS, "nests", "granted"));
+    AuditWriter writer = new AuditWriter(new CatalogEntries(unreachable()));
+    AuditSpool spool = new AuditSpool(Volume.of(directory), writer);
+    var _ = writer.add(events.getFirst());
+    Path file = directory.resolve("audit-spool");
+    while (!Files.exists(file)) {
+      spool.update();
+    }
+    byte[] sound = Files.readAllBytes(file);
+
+    assertThat(recovered(sound)).map(AuditEvent::object).containsExactly("nests");
+    assertThat(recovered(AuditLog.page(events).toByteArray()))
+        .as("as release 0.5 wrote it")
+        .map(AuditEvent::object)
+        .containsExactly("nests");
+    for (int bit = 0; bit < sound.length * Byte.SIZE; bit++) {
+      byte[] damaged = sound.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      assertThat(recovered(damaged)).as("bit %d", bit).isEmpty();
+      assertThat(directory.resolve("audit-spool.corrupt")).hasBinaryContent(damaged);
+    }
   }
 
   @Test
