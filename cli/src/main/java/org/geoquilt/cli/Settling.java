@@ -35,12 +35,21 @@ record Settling(BenchServer server) {
           HAVING count(*) > 0
           """);
 
+  /** A role that may not see the tiles gets no rows of them, which must not pass for health. */
+  private static final String IS_BLIND = "SELECT 1 FROM system.workers WHERE tiles IS NULL LIMIT 1";
+
+  private static final String BLINDNESS =
+      "this role cannot see whether the tiles are healthy, since rows are hidden from it; log in as one that can read them all";
+
   /** None if it has settled. */
   List<String> troubles() {
     List<String> troubles = new ArrayList<>();
     try (Connection connection = server.open("geoquilt settle")) {
       for (String query : TROUBLES) {
         troubles.addAll(TextResults.values(connection, query));
+      }
+      if (!TextResults.values(connection, IS_BLIND).isEmpty()) {
+        troubles.add(BLINDNESS);
       }
     } catch (SQLException e) {
       troubles.add(e.getMessage());
@@ -70,7 +79,7 @@ record Settling(BenchServer server) {
     long start = System.nanoTime();
     long told = start;
     for (List<String> troubles = troubles(); !troubles.isEmpty(); troubles = troubles()) {
-      if (System.nanoTime() - start > limit.toNanos()) {
+      if (troubles.contains(BLINDNESS) || System.nanoTime() - start > limit.toNanos()) {
         throw new IllegalStateException("no node can be spared: " + String.join("; ", troubles));
       }
       if (System.nanoTime() - told > QUIET_LIMIT.toNanos()) {

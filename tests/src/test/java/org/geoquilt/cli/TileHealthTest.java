@@ -1,5 +1,6 @@
 package org.geoquilt.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -46,6 +47,23 @@ class TileHealthTest {
       settling.await(Duration.ofMinutes(3));
 
       assertThat(client.run("SELECT min(healthy_replicas) FROM system.tiles")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void testRoleThatSeesNoTilesIsNotToldThatAllIsWell() throws Exception {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.run("CREATE USER watcher PASSWORD 'x' IN ROLE reader");
+      client.run("CREATE TABLE t AS SELECT generate_series(1, 9) AS id");
+      BenchServer watcher =
+          new BenchServer(List.of("127.0.0.1:" + cluster.port(1)), "geoquilt", "watcher", "x");
+      new Settling(watcher).await(Duration.ofMinutes(3));
+
+      client.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+      assertThat(StatusCommand.showMembers(watcher)).isFalse();
+      assertThatThrownBy(() -> new Settling(watcher).await(Duration.ofDays(1)))
+          .hasMessageContaining("cannot see");
     }
   }
 
