@@ -30,7 +30,13 @@ public record Token(Kind kind, String text) {
 
   /** Text from which the lexer makes these tokens again. */
   public static String written(List<Token> tokens) {
-    return tokens.stream().map(Token::written).collect(Collectors.joining(" "));
+    StringBuilder text = new StringBuilder();
+    for (int at = 0; at < tokens.size(); at++) {
+      // PostgreSQL reads := as one token.
+      boolean isJoined = at == 0 || (tokens.get(at - 1).is(":") && tokens.get(at).is("="));
+      text.append(isJoined ? "" : " ").append(tokens.get(at).written());
+    }
+    return text.toString();
   }
 
   private String written() {

@@ -1,5 +1,7 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.sql.tree.TypeName;
+import org.geoquilt.sql.lexer.Tokens;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.session.system.SystemView.row;
 
@@ -141,15 +143,39 @@ record PgConstraints(SystemCatalog database) {
           + "::"
           + CatalogType.format(new Column("", column.type()));
     }
-    if (tokens.size() == 1 && first.text().startsWith("current_")) {
+    if (tokens.size() == 1
+        && first.kind() == Token.Kind.WORD
+        && first.text().matches("current_(date|time|timestamp|user|role|schema|catalog)")) {
       return first.text().toUpperCase(Locale.ROOT);
     }
     if (tokens.size() == 2 && first.is("-")) {
       return "-" + Token.written(tokens.subList(1, 2));
     }
-    boolean operates =
-        tokens.stream().anyMatch(token -> token.kind() == Token.Kind.OPERATOR && !token.is("::"));
-    return operates ? "(" + compact(tokens) + ")" : compact(tokens);
+    return isOneOperand(tokens) ? compact(tokens) : "(" + compact(tokens) + ")";
+  }
+
+  /**
+   * Whether it is a literal, a name, a call or something in brackets, with no operator but casts. Only
+   * those are sure to need no brackets in a CREATE TABLE, whose DEFAULT has a narrower grammar.
+   */
+  private static boolean isOneOperand(List<Token> expression) {
+    Tokens tokens = new Tokens(expression);
+    if (tokens.at("not")
+        || expression.stream().anyMatch(each -> each.kind() == Token.Kind.OPERATOR && !each.is("::"))) {
+      return false;
+    }
+    do {
+      tokens.skip();
+    } while (tokens.accept(".") || tokens.at("(") || tokens.peek().kind() == Token.Kind.STRING);
+    while (tokens.at("[")) {
+      while (!tokens.atEnd() && !tokens.accept("]")) {
+        tokens.skip();
+      }
+    }
+    while (tokens.accept("::")) {
+      TypeName.parse(tokens);
+    }
+    return tokens.atEnd();
   }
 
   static String compact(List<Token> tokens) {
@@ -159,6 +185,7 @@ record PgConstraints(SystemCatalog database) {
       boolean joined =
           before == null
               || Stream.of("(", "[", "::", ".").anyMatch(before::is)
+              || (before.is(":") && token.is("="))
               || Stream.of(")", "[", "]", ",", "::", ".").anyMatch(token::is)
               || (token.is("(")
                   && before.kind() == Token.Kind.WORD
