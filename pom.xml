@@ -4,7 +4,7 @@
 
   <groupId>org.geoquilt</groupId>
   <artifactId>geoquilt</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Geoquilt</name>
   <description>A distributed engine for exact multi-way spatial joins</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.geoquilt</groupId>
     <artifactId>geoquilt</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>geoquilt-cli</artifactId>
   <description>The commands, and a cluster on one machine</description>

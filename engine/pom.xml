@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.geoquilt</groupId>
     <artifactId>geoquilt</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>geoquilt-engine</artifactId>
   <description>One process's part in a query: storage, SQL, the optimizer and the operators</description>

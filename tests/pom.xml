@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.geoquilt</groupId>
     <artifactId>geoquilt</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>geoquilt-tests</artifactId>
   <description>The tests that need a running cluster, or more than one module</description>
