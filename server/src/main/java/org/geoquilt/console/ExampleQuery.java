@@ -122,12 +122,7 @@ record ExampleQuery(String title, String sql) {
         ORDER BY total DESC
         LIMIT 1000;\
         """
-            .formatted(
-                labels(areas),
-                name(main),
-                name(areas),
-                shape(areas),
-                shape(main)));
+            .formatted(labels(areas), name(main), name(areas), shape(areas), shape(main)));
   }
 
   private static ExampleQuery near(MapLayer main, MapLayer areas) {

@@ -1,12 +1,12 @@
 package org.geoquilt.console;
 
-import org.geoquilt.data.raster.Raster;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.geoquilt.data.format.TextFormat;
 import org.geoquilt.data.format.WktWriter;
+import org.geoquilt.data.raster.Raster;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -75,7 +75,12 @@ final class JsonRows {
 
   private static String label(Raster raster) {
     return String.format(
-        Locale.ROOT, "Raster, %,d by %,d pixels, %d %s", raster.width, raster.height, raster.bandCount, raster.bandCount == 1 ? "band" : "bands");
+        Locale.ROOT,
+        "Raster, %,d by %,d pixels, %d %s",
+        raster.width,
+        raster.height,
+        raster.bandCount,
+        raster.bandCount == 1 ? "band" : "bands");
   }
 
   private String drawable(Geometry geometry, boolean isSpherical) {

@@ -1,8 +1,8 @@
 package org.geoquilt.console;
 
-import org.geoquilt.crs.MapTracer;
 import java.util.ArrayList;
 import java.util.List;
+import org.geoquilt.crs.MapTracer;
 import org.geoquilt.data.type.Dimensions;
 import org.geoquilt.data.type.Geometries;
 import org.geoquilt.error.SqlException;
@@ -41,7 +41,8 @@ final class ResultShape {
       Geometry degrees = reprojection.transform(shape, Geometries.WGS_84);
       Box box = Box.of(degrees);
       // As in a table's layer, a longitude of 200 is one of -160.
-      boolean wraps = Reprojection.isLonLat(shape.getSRID()) && (box.minX() < -180 || box.maxX() > 180);
+      boolean wraps =
+          Reprojection.isLonLat(shape.getSRID()) && (box.minX() < -180 || box.maxX() > 180);
       if (!isOnEarth(box, shape.getSRID())) {
         return null;
       } else if (shape.getDimension() == 0 && !wraps) {
@@ -61,7 +62,10 @@ final class ResultShape {
 
   /** A shape without a reference system is taken for degrees only if all of it can be. */
   private static boolean isOnEarth(Box degrees, int srid) {
-    boolean meets = Reprojection.isLonLat(srid) ? !MapTracer.turnsInto(EARTH, degrees, srid).isEmpty() : EARTH.intersects(degrees);
+    boolean meets =
+        Reprojection.isLonLat(srid)
+            ? !MapTracer.turnsInto(EARTH, degrees, srid).isEmpty()
+            : EARTH.intersects(degrees);
     return meets && (srid != 0 || DEGREES.contains(degrees));
   }
 

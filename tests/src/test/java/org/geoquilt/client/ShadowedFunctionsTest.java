@@ -1,12 +1,12 @@
 package org.geoquilt.client;
 
-import org.junit.jupiter.api.AfterEach;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.geoquilt.data.format.Quoting;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,8 +42,7 @@ class ShadowedFunctionsTest extends RestoreFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"pg_size_pretty", "st_value", "sum", "text", "pg_indexes_size", "abs"})
+  @ValueSource(strings = {"pg_size_pretty", "st_value", "sum", "text", "pg_indexes_size", "abs"})
   void testEveryKindOfStoredTextKeepsItsFunction(String name) throws Exception {
     sql.run("CREATE TABLE t AS SELECT generate_series(1, 4)::bigint AS n");
     String own = "CREATE FUNCTION %s(n bigint) RETURNS bigint LANGUAGE sql RETURN n * 100";

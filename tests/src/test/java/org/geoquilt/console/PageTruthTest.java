@@ -52,7 +52,8 @@ class PageTruthTest extends PageFixture {
     openAs(ADMINISTRATOR);
     try (SqlClient first = new SqlClient(cluster.connect());
         SqlClient second = new SqlClient(cluster.connect())) {
-      var ends = List.of(failureOf(first, SampleTables.ENDLESS), failureOf(second, SampleTables.ENDLESS));
+      var ends =
+          List.of(failureOf(first, SampleTables.ENDLESS), failureOf(second, SampleTables.ENDLESS));
       browser.click("[value=cluster]");
       String click =
           "document.querySelector('#queries .stop').dispatchEvent(new MouseEvent('click', {detail: arguments[0]}))";
@@ -63,7 +64,8 @@ class PageTruthTest extends PageFixture {
           "void (window.fetch = ((real) => (url, ...rest) => (window.stops += url.includes('stop'), real(url, ...rest)))(fetch), window.stops = 0)");
       browser.evaluate(click, 2);
       assertThat(browser.evaluate("window.stops").asInt()).isZero();
-      execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT count%'");
+      execute(
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT count%'");
       assertThat(ends).map(CompletableFuture::join).containsOnly("57014");
     }
   }
@@ -91,7 +93,9 @@ class PageTruthTest extends PageFixture {
   void testFinishedQueryWithoutAPlanHasNotFailed() throws SQLException {
     try (SqlClient client = new SqlClient(cluster.connect());
         PreparedStatement query =
-            client.connection().prepareStatement("SELECT count(*) AS given FROM plots WHERE id > ?")) {
+            client
+                .connection()
+                .prepareStatement("SELECT count(*) AS given FROM plots WHERE id > ?")) {
       query.setInt(1, 3);
       query.execute();
       client.run("SELECT count(*) AS lengthy FROM plots WHERE id IN (" + "1, ".repeat(4000) + "2)");
@@ -126,7 +130,11 @@ class PageTruthTest extends PageFixture {
     runToEnd("SELECT geom, repeat(id::text, 900) FROM plots");
     assertThat(browser.evaluate("document.querySelector('#legends').offsetHeight").asInt())
         .isBetween(50, 250);
-    runToEnd("SELECT '0100000000" + "000000000000F03F".repeat(2) + "00".repeat(36) + "2C01C800'::raster");
+    runToEnd(
+        "SELECT '0100000000"
+            + "000000000000F03F".repeat(2)
+            + "00".repeat(36)
+            + "2C01C800'::raster");
     assertThat(textOf("#rows td")).isEqualTo("Raster, 300 by 200 pixels, 0 bands");
   }
 

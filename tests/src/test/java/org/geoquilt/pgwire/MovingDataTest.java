@@ -79,13 +79,17 @@ class MovingDataTest {
         """
             .lines()
             .toList();
-    sql(geoquilt, "CREATE TABLE t (\"current_depth\" int, copy int GENERATED ALWAYS AS (current_depth) STORED)");
+    sql(
+        geoquilt,
+        "CREATE TABLE t (\"current_depth\" int, copy int GENERATED ALWAYS AS (current_depth) STORED)");
     for (int at = 0; at < defaults.size(); at++) {
       String[] parts = defaults.get(at).split(" \\| ", 2);
       sql(geoquilt, "ALTER TABLE t ADD c%d %s".formatted(at, parts[0]));
       sql(geoquilt, "ALTER TABLE t ALTER c%d SET DEFAULT %s".formatted(at, parts[1]));
     }
-    sql(geoquilt, "CREATE VIEW v AS SELECT *, ST_AsGeoJSON(ST_Point(copy, 0.12), maxdecimaldigits := 1) FROM t");
+    sql(
+        geoquilt,
+        "CREATE VIEW v AS SELECT *, ST_AsGeoJSON(ST_Point(copy, 0.12), maxdecimaldigits := 1) FROM t");
     script(postgis, dump(geoquilt, "--no-owner"));
     String question = "INSERT INTO t (current_depth) VALUES (5); TABLE v";
     assertThat(sql(postgis, question)).isEqualTo(sql(geoquilt, question)).startsWith("5|5|");

@@ -1,7 +1,6 @@
 package org.geoquilt.sql.lexer;
 
 import java.util.List;
-import java.util.stream.Collectors;
 import org.geoquilt.data.format.Quoting;
 
 /**

@@ -1,9 +1,9 @@
 package org.geoquilt.sql.planner;
 
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.TableRule;

@@ -17,8 +17,8 @@ import org.geoquilt.sql.tree.TableName;
 
 /**
  * Keeps stored SQL calling a user's function after a release has built in one of the same name. The
- * schema public cannot tell the two apart, since PostGIS's functions may be written with it. So such
- * a call is given the schema {@link #OWN}, which has only the users' functions of public.
+ * schema public cannot tell the two apart, since PostGIS's functions may be written with it. So
+ * such a call is given the schema {@link #OWN}, which has only the users' functions of public.
  *
  * <p>A backup has texts and no bindings. There a bare call means the user's function, as it did in
  * the release that lacked the built-in one, and a call of the built-in one has pg_catalog.

@@ -1,13 +1,13 @@
 package org.geoquilt.metadata.audit;
 
-import org.geoquilt.metadata.entry.EntryFormat;
-import com.google.protobuf.WireFormat;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.storage.disk.Volume;
 import org.slf4j.Logger;
@@ -45,14 +45,20 @@ final class AuditSpool {
       }
     } catch (IOException | RuntimeException failure) {
       boolean isAside = file.toFile().renameTo(file.resolveSibling(FILE + ".corrupt").toFile());
-      LOG.error("The audit records in {} cannot be read{}", file, isAside ? ", and are set aside" : "", failure);
+      LOG.error(
+          "The audit records in {} cannot be read{}",
+          file,
+          isAside ? ", and are set aside" : "",
+          failure);
     }
     for (AuditEvent event : saved) {
       var _ = writer.add(event);
     }
   }
 
-  /** The file is framed as an entry of the catalog is. Up to release 0.5 it was the bare message. */
+  /**
+   * The file is framed as an entry of the catalog is. Up to release 0.5 it was the bare message.
+   */
   private static CatalogProto.AuditPage read(byte[] bytes) throws IOException {
     return bytes.length == 0 || bytes[0] == TAG_OF_EVENTS
         ? CatalogProto.AuditPage.parseFrom(bytes)

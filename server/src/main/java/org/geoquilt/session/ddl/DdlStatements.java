@@ -1,7 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.sql.statement.RightsChange;
-import org.geoquilt.sql.planner.ShadowedCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +47,10 @@ import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.PlannedQuery;
 import org.geoquilt.sql.planner.Planner;
 import org.geoquilt.sql.planner.RowRules;
+import org.geoquilt.sql.planner.ShadowedCalls;
 import org.geoquilt.sql.planner.TimeLiterals;
 import org.geoquilt.sql.planner.ViewText;
+import org.geoquilt.sql.statement.RightsChange;
 import org.geoquilt.sql.statement.SequenceClauses;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -164,8 +164,11 @@ public final class DdlStatements {
       }
       case Statement.RestoreDefinition(Statement.CreateIndex index) ->
           new IndexStatements(context, names).restore(index);
-      case Statement.RestoreDefinition(Statement.ChangeRights(String tag, RightsChange.CreatePolicy policy)) ->
-          define(new Statement.ChangeRights(tag, ShadowedCalls.restored(policy, context.snapshot().namespace())));
+      case Statement.RestoreDefinition(
+              Statement.ChangeRights(String tag, RightsChange.CreatePolicy policy)) ->
+          define(
+              new Statement.ChangeRights(
+                  tag, ShadowedCalls.restored(policy, context.snapshot().namespace())));
       case Statement.RestoreDefinition(var definition) -> define(definition);
       case Statement.RestorePosition position -> sequences.restore(position);
       case Statement.RestoreOwner owner -> sequences.restore(owner);

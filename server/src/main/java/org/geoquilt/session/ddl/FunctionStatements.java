@@ -1,6 +1,5 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.sql.planner.ShadowedCalls;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import java.util.Arrays;
@@ -23,6 +22,7 @@ import org.geoquilt.sql.planner.DescribingEnvironment;
 import org.geoquilt.sql.planner.FunctionCheck;
 import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.ShadowedCalls;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.CallSite;
 
@@ -49,7 +49,9 @@ record FunctionStatements(StatementContext context) {
     load.ddl().put(function);
     try {
       UserFunction meant =
-          create.restored() ? ShadowedCalls.restored(function, context.snapshot().namespace()) : function;
+          create.restored()
+              ? ShadowedCalls.restored(function, context.snapshot().namespace())
+              : function;
       FunctionCheck.requireValid(meant, context);
       load.ddl().put(FunctionText.bind(meant, context));
     } catch (SqlException invalid) {

@@ -1,7 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.sql.tree.TypeName;
-import org.geoquilt.sql.lexer.Tokens;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.session.system.SystemView.row;
 
@@ -16,6 +14,8 @@ import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.session.system.PgRelation.Attribute;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.lexer.Tokens;
+import org.geoquilt.sql.tree.TypeName;
 
 /**
  * The tables' keys, checks and defaults, as {@code pg_constraint} and {@code pg_attrdef} show them.
@@ -155,13 +155,15 @@ record PgConstraints(SystemCatalog database) {
   }
 
   /**
-   * Whether it is a literal, a name, a call or something in brackets, with no operator but casts. Only
-   * those are sure to need no brackets in a CREATE TABLE, whose DEFAULT has a narrower grammar.
+   * Whether it is a literal, a name, a call or something in brackets, with no operator but casts.
+   * Only those are sure to need no brackets in a CREATE TABLE, whose DEFAULT has a narrower
+   * grammar.
    */
   private static boolean isOneOperand(List<Token> expression) {
     Tokens tokens = new Tokens(expression);
     if (tokens.at("not")
-        || expression.stream().anyMatch(each -> each.kind() == Token.Kind.OPERATOR && !each.is("::"))) {
+        || expression.stream()
+            .anyMatch(each -> each.kind() == Token.Kind.OPERATOR && !each.is("::"))) {
       return false;
     }
     do {

@@ -1,6 +1,5 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.sql.planner.ShadowedCalls;
 import static java.util.stream.Collectors.joining;
 import static org.geoquilt.data.format.Quoting.literal;
 import static org.geoquilt.data.format.Quoting.name;
@@ -38,6 +37,7 @@ import org.geoquilt.security.User;
 import org.geoquilt.sql.planner.CallBinding;
 import org.geoquilt.sql.planner.FunctionText;
 import org.geoquilt.sql.planner.NameEnvironment;
+import org.geoquilt.sql.planner.ShadowedCalls;
 import org.geoquilt.sql.planner.ViewText;
 import org.geoquilt.sql.tree.TableName;
 
@@ -131,7 +131,9 @@ public record SchemaDump(
 
   private static void addFunction(UserFunction function, Namespace namespace, List<Object[]> rows) {
     String sql =
-        orStored(() -> ShadowedCalls.forBackup(FunctionText.current(function, namespace), namespace), function)
+        orStored(
+                () -> ShadowedCalls.forBackup(FunctionText.current(function, namespace), namespace),
+                function)
             .createStatement(namespace);
     rows.add(row(rows.size(), "function", dumpedName(function, namespace).listed(), sql, null));
     if (!function.comment().isEmpty()) {
@@ -314,9 +316,10 @@ public record SchemaDump(
 
   private String withCasts(
       String start, String stored, List<ViewSource> sources, Namespace namespace) {
-    String cast = sources.isEmpty()
-        ? stored
-        : CallBinding.forDump(start, stored, sources, session, namespace);
+    String cast =
+        sources.isEmpty()
+            ? stored
+            : CallBinding.forDump(start, stored, sources, session, namespace);
     return ShadowedCalls.forBackup(start, cast, namespace);
   }
 

@@ -1,24 +1,24 @@
 package org.geoquilt.metadata.audit;
 
-import org.geoquilt.error.SqlState;
-import org.geoquilt.error.SqlException;
-import com.google.common.reflect.Reflection;
-import org.geoquilt.metadata.zookeeper.MetadataStore;
-import org.geoquilt.storage.disk.Volume;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.storage.disk.Volume;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Checks that archiving keeps every audit record once, and that the log is bounded. */
 class AuditLogTest {
