@@ -26,6 +26,7 @@ import org.geoquilt.plan.Scan;
 import org.geoquilt.runtime.SpareCores;
 import org.geoquilt.storage.PartIdentity;
 import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.ScratchFile;
 import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.tiling.sampling.Sampler;
 import org.locationtech.jts.geom.Geometry;
@@ -224,6 +225,16 @@ public final class PartSorter implements AutoCloseable {
   /** The heap that {@link #flush} would free. */
   public long heapBytes() {
     return buffer.heapBytes();
+  }
+
+  /** The heap that {@link #spillShortRuns} would free. Short runs stay there after a flush. */
+  public long shortRunBytes() {
+    return runs.shortRunBytes();
+  }
+
+  /** Moves them to a file that only this thread appends to, and that outlives the sorter's use. */
+  public void spillShortRuns(ScratchFile shared) {
+    runs.spillShortRuns(shared);
   }
 
   /** Sorts the buffered rows into a run. */

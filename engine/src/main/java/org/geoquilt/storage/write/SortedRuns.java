@@ -116,6 +116,15 @@ public final class SortedRuns implements AutoCloseable {
     }
   }
 
+  /** Returns the bytes of the runs that were too short to get a file. */
+  long shortRunBytes() {
+    return runs.stream().mapToLong(run -> run.bytes.heapBytes()).sum();
+  }
+
+  void spillShortRuns(ScratchFile shared) {
+    runs.forEach(run -> run.bytes.moveTo(shared));
+  }
+
   /** Merges the finished runs into one. */
   void consolidate(Runnable pause) {
     if (runs.size() > 1) {

@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.geoquilt.storage.buffer.BlockSource;
 import org.geoquilt.storage.buffer.FrameRing;
@@ -18,18 +19,19 @@ import org.geoquilt.storage.format.Blocks;
  * A spilling buffer: bytes that are written once and then read: on the heap while they are few, and
  * beyond that as blocks of a {@link ScratchFile}, to which nothing else is appended meanwhile.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Its buffer is allocated here.
 final class SpillStream extends OutputStream {
   private static final int USUAL_HEAP_BLOCKS = 4;
 
-  private final ScratchFile file;
+  private ScratchFile file;
   private final int heapBytes;
   private ByteBuffer buffer = ByteBuffer.allocate(1 << 10).order(ByteOrder.LITTLE_ENDIAN);
   private int firstEntry;
   private int blocks;
   private long size;
 
-  /** Null unless it is on the heap. */
-  private MemorySegment whole;
+  /** Null unless it is on the heap. A thread that finds it null also sees where the blocks are. */
+  private volatile MemorySegment whole;
 
   SpillStream(ScratchFile file) {
     this(file, USUAL_HEAP_BLOCKS);
@@ -87,7 +89,7 @@ final class SpillStream extends OutputStream {
   void finish() {
     if (blocks == 0) {
       size = buffer.position();
-      whole = MemorySegment.ofBuffer(buffer.flip());
+      whole = MemorySegment.ofArray(Arrays.copyOf(buffer.array(), buffer.position()));
     } else {
       writeBlocks();
     }
@@ -98,10 +100,35 @@ final class SpillStream extends OutputStream {
     return size;
   }
 
+  /** Returns what it keeps on the heap, once it is finished. */
+  long heapBytes() {
+    return whole == null ? 0 : size;
+  }
+
+  /**
+   * Moves a finished stream off the heap, beside any readers. Other streams may share that file, if
+   * one thread moves them all.
+   */
+  void moveTo(ScratchFile shared) {
+    MemorySegment kept = whole;
+    if (kept == null) {
+      return;
+    }
+    int count = 0;
+    for (long from = 0; from < size; from += BLOCK_BYTES) {
+      MemorySegment block = kept.asSlice(from, Math.min(BLOCK_BYTES, size - from));
+      firstEntry = shared.append(block.asByteBuffer()) - count++;
+    }
+    file = shared;
+    blocks = count;
+    whole = null;
+  }
+
   /** All of it, once it is finished. */
   MemorySegment onHeap() {
-    if (blocks == 0) {
-      return whole;
+    MemorySegment kept = whole;
+    if (kept != null) {
+      return kept;
     }
     byte[] all = new byte[Math.toIntExact(size)];
     for (int block = 0; block < blocks; block++) {
@@ -163,9 +190,10 @@ final class SpillStream extends OutputStream {
     }
 
     private void fill(int block, MemorySegment frame) {
-      if (blocks == 0) {
+      MemorySegment kept = whole;
+      if (kept != null) {
         long from = (long) block * BLOCK_BYTES;
-        frame.copyFrom(whole.asSlice(from, Math.min(BLOCK_BYTES, size - from)));
+        frame.copyFrom(kept.asSlice(from, Math.min(BLOCK_BYTES, size - from)));
       } else {
         file.read(firstEntry + block, frame.asByteBuffer());
       }

@@ -100,7 +100,12 @@ class SessionMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 1, 500000", "'', 12, 1000000", "SAVEPOINT s;, 12, 2000000"})
+  @CsvSource({
+    "'', 1, 500000",
+    "'', 12, 1000000",
+    "SAVEPOINT s;, 12, 4000000",
+    "SELECT count(*) FROM notes;, 12, 2000000"
+  })
   void testOpenLoadCountsWithItsRows(String before, int batches, long least) throws SQLException {
     client.run("CREATE TEMP TABLE notes (body text); COMMIT; BEGIN");
     int rows = batches == 1 ? 700 : 200;
@@ -110,7 +115,10 @@ class SessionMemoryTest {
     assertThat(SessionMemory.usedBy(USER)).isLessThan(100_000);
   }
 
-  /** Another session of the user takes all but 6 MB of the limit, and the load writes 11 MB. */
+  /**
+   * Another session of the user takes all but 6 MB of the limit, and the load writes 11 MB in short
+   * runs.
+   */
   @Test
   void testOpenLoadSpillsWhenItsUsersLoadsKeepMuch() throws SQLException {
     client.run("CREATE TEMP TABLE notes (body text); COMMIT; BEGIN");
@@ -120,7 +128,7 @@ class SessionMemoryTest {
       client.run(("SAVEPOINT s;" + INSERT.formatted(200)).repeat(60) + "ROLLBACK TO s; COMMIT");
       idle.resize(0);
     }
-    assertThat(client.run("SELECT count(*) FROM notes")).containsExactly("11800");
+    assertThat(client.run("SELECT count(DISTINCT body) FROM notes")).containsExactly("11800");
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class PartSorters implements AutoCloseable {
   private final Map<Long, PartSorter> sealed = new HashMap<>();
   private final Map<Long, Part> parts = new HashMap<>();
   private final UnsortedRows unsorted = new UnsortedRows();
+  private final ShortRuns shortRuns;
 
   /** Whether rows go to sorters. Until they do, all are in {@link #unsorted}. */
   private boolean sorting;
@@ -96,6 +97,7 @@ public final class PartSorters implements AutoCloseable {
     this.lease = lease;
     this.room = room;
     this.onSealed = onSealed;
+    shortRuns = new ShortRuns(room.directory());
   }
 
   /** Sets the account of the load, and what its statistics keep of the unsorted rows. */
@@ -106,15 +108,17 @@ public final class PartSorters implements AutoCloseable {
 
   /** Brings the account up to date after a write. It fails with 53200 if the user has no room. */
   void charge() {
+    if (memory.isScarce()) {
+      shortRuns.spill(open.values());
+    }
     chargeAtMost(Long.MAX_VALUE);
   }
 
   private void chargeAtMost(long limit) {
     long ofLogs = logged == null ? 0 : logged.heapBytes();
-    long bytes =
-        Math.min(
-            limit,
-            bufferedBytes() + ofLogs + Math.max(unsorted.heapBytes(), unsketchedBytes.getAsLong()));
+    long ofUnsorted = Math.max(unsorted.heapBytes(), unsketchedBytes.getAsLong());
+    long ofSorters = bufferedBytes() + shortRuns.heapBytes(open.values());
+    long bytes = Math.min(limit, ofLogs + ofUnsorted + ofSorters);
     memory.resize(bytes);
     chargedBytes = bytes;
   }
@@ -309,6 +313,7 @@ public final class PartSorters implements AutoCloseable {
     torn = true;
     PartFacts facts = finish.apply(sorter);
     sealed.put(sorter.part(), open.remove(target));
+    shortRuns.noteSealed(sorter);
     logs.remove(target);
     Part part = Part.of(sorter.part(), sorter.nonce(), target.tombstones, facts);
     parts.put(part.id(), part);
@@ -390,5 +395,6 @@ public final class PartSorters implements AutoCloseable {
     Optional.ofNullable(logged).ifPresent(RedoLog.Store::close);
     open.values().forEach(PartSorter::close);
     sealed.values().forEach(PartSorter::close);
+    shortRuns.close();
   }
 }
