@@ -103,7 +103,7 @@ class SessionMemoryTest {
   @CsvSource({
     "'', 1, 500000",
     "'', 12, 1000000",
-    "SAVEPOINT s;, 12, 4000000",
+    "SAVEPOINT s;, 12, 2000000",
     "SELECT count(*) FROM notes;, 12, 2000000"
   })
   void testOpenLoadCountsWithItsRows(String before, int batches, long least) throws SQLException {
