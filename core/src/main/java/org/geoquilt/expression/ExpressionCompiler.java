@@ -42,6 +42,9 @@ import org.geoquilt.expression.ir.Expr;
  * subtree over one column is evaluated once for each entry of that column's dictionary.
  */
 public final class ExpressionCompiler {
+  /** A call of this name gives its first argument. It marks a term for plans, and SQL lacks it. */
+  public static final String GUARD = "guard";
+
   private static final Set<String> QUICK =
       Set.of(
           "and", "not", "is_null", "is_not_null", "+", "-", "*", "=", "<>", "<", "<=", ">", ">=");
@@ -114,7 +117,7 @@ public final class ExpressionCompiler {
     return switch (expr) {
       case Expr.Input input -> new ColumnValue(input.index());
       case Expr.Constant constant -> new ConstantValue(constant);
-      case Expr.Call call when isRelabelling(call) -> any(call.arguments().getFirst());
+      case Expr.Call call when isRelabelling(call) || call.function().equals(GUARD) -> any(call.arguments().getFirst());
       case Expr.Call call ->
           KeptFunction.suits(call) ? new KeptFunction(call, computed(call)) : computed(call);
     };

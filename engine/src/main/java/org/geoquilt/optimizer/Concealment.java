@@ -2,7 +2,7 @@ package org.geoquilt.optimizer;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.List;
 import org.geoquilt.catalog.CommittedRows;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -16,7 +16,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 
 /**
- * Hides from the optimiser where the rows of {@linkplain Scan#CONCEALED concealed} tables lie. A
+ * Hides from the optimiser where the rows of tables lie that {@linkplain Scan#hidesRows hide some}. A
  * reader can tell plans apart: a condition that always fails shows whether any task ran. If a
  * window were pruned by a table's extent, that would locate its hidden rows.
  */
@@ -33,22 +33,25 @@ final class Concealment {
   /** Returns a snapshot in which the concealed tables of a plan may have rows anywhere. */
   static Snapshot forPlanning(Plan plan, Snapshot snapshot) {
     Snapshot blind = snapshot;
-    for (long id : concealedTables(plan).distinct().toList()) {
+    List<Scan> hiding = Scan.allIn(plan).filter(Scan::hidesRows).toList();
+    for (long id : hiding.stream().map(Scan::table).distinct().toList()) {
       Table table = snapshot.table(id).orElseThrow();
+      CommittedRows rows = anywhere(table.committed());
+      boolean hidesCount =
+          hiding.stream().anyMatch(scan -> scan.table() == id && scan.name().equals(Scan.CONCEALED));
       blind =
           blind.withTable(
               table
-                  .withCommitted(anywhere(table.committed()))
+                  .withCommitted(hidesCount ? rows.withCount(roughly(rows.count())) : rows)
                   .withPending(table.pending().stream().map(Concealment::anywhere).toList())
                   .withStatistics(ofCategories(table)));
     }
     return blind;
   }
 
-  private static Stream<Long> concealedTables(Plan plan) {
-    return plan instanceof Scan scan && scan.name().equals(Scan.CONCEALED)
-        ? Stream.of(scan.table())
-        : plan.inputs().stream().flatMap(Concealment::concealedTables);
+  /** A nearest search takes its radii from the count, and a failing condition can measure those. */
+  private static long roughly(long count) {
+    return Long.highestOneBit(count + count / 2);
   }
 
   private static CommittedRows anywhere(CommittedRows rows) {

@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer;
 
+import java.util.Map;
 import java.util.List;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
@@ -100,12 +101,18 @@ public final class Optimizer {
 
   /** Whether what {@link #plan} returned compares all pairs of two large tables. */
   public static boolean comparesAllPairs(Plan plan, Snapshot snapshot) {
-    return new NestedLoops(new CardinalityEstimator(snapshot)).hasLargeOne(plan);
+    return new NestedLoops(new CardinalityEstimator(Concealment.forPlanning(plan, snapshot))).hasLargeOne(plan);
   }
 
   /** The lines of EXPLAIN, for what {@link #plan} returned. */
   public static List<String> explain(Plan plan, Snapshot snapshot) {
-    return new PlanPrinter(snapshot).lines(plan);
+    return explain(plan, snapshot, true, Map.of());
+  }
+
+  /** The same, with the options of {@link PlanPrinter}. */
+  public static List<String> explain(
+      Plan plan, Snapshot snapshot, boolean countsTiles, Map<String, String> joins) {
+    return new PlanPrinter(Concealment.forPlanning(plan, snapshot), countsTiles, joins).lines(plan);
   }
 
   /**
@@ -117,7 +124,7 @@ public final class Optimizer {
     Function<Plan, BatchSource> run =
         rows -> gateway.apply(distribute(rows, Concealment.forPlanning(rows, snapshot)));
     Plan resolved = new SridResolution(run).applyTo(plan);
-    new EagerErrors(run).raiseIn(resolved);
+    new EagerErrors(snapshot, run).raiseIn(resolved);
     return resolved;
   }
 

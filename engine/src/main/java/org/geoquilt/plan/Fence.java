@@ -6,9 +6,9 @@ import org.geoquilt.data.type.Type;
 
 /**
  * An optimisation fence, as OFFSET 0 and MATERIALIZED make one: no condition that may fail is asked
- * of a row that the input would drop. It changes no row, and never runs.
+ * of a row that the input would drop. It changes no row.
  *
- * @param secures whether it is a security barrier, which no join may cross either
+ * @param secures whether it is a security barrier, which only what is {@link Leakproof} may cross
  */
 public record Fence(Plan input, boolean secures) implements Plan {
   public Fence(Plan input) {

@@ -24,7 +24,8 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
   /** The name of a scan whose reader must learn nothing of the table but the rows that pass. */
   public static final String CONCEALED = "\0concealed";
 
-  private static final Expr FALSE = new Expr.Constant(0L, Type.BOOLEAN);
+  /** It precedes the name of a table whose reader may see all its rows but the removed ones. */
+  private static final String HIDDEN_PAST = "\0\0";
 
   /** Returns the column that a scan reads the shapes from that place a table's rows, or -1. */
   public static int placing(List<Column> columns) {
@@ -39,33 +40,32 @@ public record Scan(long table, String name, List<Integer> columns, List<Type> ty
         : plan.inputs().stream().flatMap(Scan::allIn);
   }
 
-  /** Returns a term that means the same as the condition, and that no rewrite takes apart. */
-  public static Expr sealed(Expr condition) {
-    return new Expr.Call("coalesce", List.of(condition, FALSE), Type.BOOLEAN);
+  /** Returns the name of a scan whose reader must learn nothing of the table's removed rows. */
+  public static String hidingPastOf(String table) {
+    return HIDDEN_PAST + table;
   }
 
-  /** Returns the condition of a {@link #sealed} term. */
-  public static Optional<Expr> unsealed(Expr term) {
-    return term instanceof Expr.Call(String function, List<Expr> arguments, _)
-            && function.equals("coalesce")
-            && arguments.size() == 2
-            && arguments.getLast().equals(FALSE)
-        ? Optional.of(arguments.getFirst())
-        : Optional.empty();
+  public String shownName() {
+    return name.replace(HIDDEN_PAST, "");
   }
 
-  /**
-   * Returns the first term of the filter, if that is the sealed condition of a policy or a view.
-   */
-  public Optional<Expr> guard() {
-    return name.equals(CONCEALED)
-        ? filter.conjuncts().stream().findFirst().filter(term -> unsealed(term).isPresent())
-        : Optional.empty();
+  /** Whether the table's files and summaries may hold anything that is hidden from the reader. */
+  public boolean hidesRows() {
+    return name.equals(CONCEALED) || name.startsWith(HIDDEN_PAST);
   }
 
-  /** Returns the terms of the filter after any {@link #guard}. */
+  /** Returns the terms of the filter that are {@link Guard}s. */
+  public List<Expr> guards() {
+    return filter.conjuncts().stream().filter(term -> Guard.of(term).isPresent()).toList();
+  }
+
+  /** Returns the other terms, which follow those. */
   public List<Expr> readersTerms() {
-    return filter.conjuncts().stream().skip(guard().isPresent() ? 1 : 0).toList();
+    return filter.conjuncts().stream().filter(term -> Guard.of(term).isEmpty()).toList();
+  }
+
+  public Scan withFilter(List<Expr> terms) {
+    return new Scan(table, name, columns, types, Expr.and(terms));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.plan.Guard;
 import static org.geoquilt.scan.PackedCondition.combine;
 import static org.geoquilt.scan.PackedCondition.constant;
 
@@ -27,7 +28,8 @@ import org.geoquilt.storage.Segment;
  * Predicate pushdown into storage: turns a condition on a scan's columns into one on a segment's
  * packed lanes. Comparisons with constants, IN lists and tests for NULL become ranges of stored
  * numbers directly. Any other condition on one column is <em>tabulated</em>: it is evaluated once
- * for each value that the column can have, if those are few.
+ * for each value that the column can have, if those are few. Those include the values of hidden
+ * rows, so in a scan that has any, only what {@link Guard#maySeeAllRows} is tabulated.
  *
  * @param mostValues how many values a condition may be evaluated for
  */
@@ -35,9 +37,11 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
   /** The results of these functions are about as long as their arguments. */
   private static final Set<String> KEEPING_SIZE = Set.of("cast", "+", "-", "*", "/", "%", "abs");
 
-  /** The rows for which the condition is true; null if it cannot be translated. */
-  PackedCondition translate(Expr condition) {
-    return translate(condition, true);
+  /** The rows for which a term of the filter is true; null if it cannot be translated. */
+  PackedCondition translate(Expr term) {
+    int values = scan.hidesRows() && !Guard.maySeeAllRows(term) ? 0 : mostValues;
+    return new ConditionTranslator(scan, segment, values)
+        .translate(Guard.of(term).map(Guard::condition).orElse(term), true);
   }
 
   /** The rows for which the condition has this truth value. Where it is NULL it has neither. */
@@ -56,7 +60,6 @@ record ConditionTranslator(Scan scan, Segment segment, int mostValues) {
     List<Expr> arguments = call.arguments();
     return switch (call.function()) {
       case "not" -> translate(arguments.getFirst(), !truth);
-      case "coalesce" -> Scan.unsealed(call).filter(_ -> truth).map(this::translate).orElse(null);
       case "and" -> connective(truth, arguments, truth);
       case "or" -> connective(!truth, arguments, truth);
       case "is_null" -> isNull(arguments.getFirst(), truth);

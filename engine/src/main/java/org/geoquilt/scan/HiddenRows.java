@@ -32,15 +32,15 @@ public final class HiddenRows {
     this.hidden = hidden;
   }
 
-  /** Returns the deleted rows and those that fail the scan's {@link Scan#guard}, if that pays. */
+  /** Returns the deleted rows and those that fail the first of {@link Scan#guards}, if that pays. */
   static Optional<DeletedRows> plusDeleted(
       DeletedRows deleted, Scan scan, Segment segment, TaskContext context) {
     if (!segment.onlyPoints()
-        || scan.guard().isEmpty()
+        || scan.guards().isEmpty()
         || !context.takesFastPath(segment.rows() >= BlockRows.SIZE)) {
       return Optional.empty();
     }
-    Expr guard = scan.guard().get();
+    Expr guard = scan.guards().getFirst();
     ConditionTranslator translator = new ConditionTranslator(scan, segment, MOST_TABULATED_VALUES);
     Amortized<HiddenRows> kept = cached(guard, scan, segment, context);
     if (kept.get() == null) {

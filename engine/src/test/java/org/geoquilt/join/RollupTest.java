@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.plan.Guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.geoquilt.expression.Expressions.call;
@@ -111,7 +112,7 @@ class RollupTest {
   void testBuildComputesNothingOfHiddenShapes() {
     makeTwoAreas();
     Scan open = scan(2);
-    Expr policy = Scan.sealed(call(">", code(0), integer(0)));
+    Expr policy = new Guard(call(">", code(0), integer(0)), true).term();
 
     assertThat(sumOverAreas(new Scan(2, Scan.CONCEALED, open.columns(), open.types(), policy), 0))
         .isEqualTo(POINTS);

@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.plan.Guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
@@ -162,7 +163,7 @@ class RollupsUnderChangeTest {
     private Plan filtered(RandomTable table, int oneIn) {
       Scan scan = table.scan();
       if (form.nextInt(5) == 0) {
-        Expr policy = Scan.sealed(call("<>", column(scan, N), integer(random.nextInt(5) / 4)));
+        Expr policy = new Guard(call("<>", column(scan, N), integer(random.nextInt(5) / 4)), true).term();
         scan = new Scan(scan.table(), Scan.CONCEALED, scan.columns(), scan.types(), policy);
       }
       if (form.nextInt(oneIn) > 0) {

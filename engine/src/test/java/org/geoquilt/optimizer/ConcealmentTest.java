@@ -1,5 +1,7 @@
 package org.geoquilt.optimizer;
 
+import org.geoquilt.catalog.Table;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -29,14 +31,26 @@ class ConcealmentTest {
     assertThat(planned.bulge()).isGreaterThanOrEqualTo(larger.record().geometry().bulge());
   }
 
+  @Test
+  void testCountOfAConcealedTableIsOnlyRough() {
+    Table table = circles(1).record().withPending(List.of());
+    assertThat(Stream.of(30, 31, 40))
+        .map(rows -> plannedTable(table.withCommitted(table.committed().withCount(rows))).rows())
+        .containsOnly(32L);
+  }
+
   private static RandomTable circles(double radius) {
     Geometry circle = Geometries.point(10, 50, 0).buffer(radius);
     return new RandomTable(1, new Random(1), () -> circle, 20);
   }
 
   private static GeometrySummary asPlanned(RandomTable table) {
-    Snapshot stored = new Snapshot(1, List.of(table.record()), Layout.UNPLACED);
-    Scan hidden = new Scan(table.id, Scan.CONCEALED, List.of(), List.of(), Expr.TRUE);
-    return Concealment.forPlanning(hidden, stored).table(table.id).orElseThrow().geometry();
+    return plannedTable(table.record()).geometry();
+  }
+
+  private static Table plannedTable(Table table) {
+    Snapshot stored = new Snapshot(1, List.of(table), Layout.UNPLACED);
+    Scan hidden = new Scan(table.id(), Scan.CONCEALED, List.of(), List.of(), Expr.TRUE);
+    return Concealment.forPlanning(hidden, stored).table(table.id()).orElseThrow();
   }
 }

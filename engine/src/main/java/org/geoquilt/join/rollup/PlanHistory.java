@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.plan.Leakproof;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Set;
@@ -74,7 +75,11 @@ final class PlanHistory {
    * stay: analysts ask about the same few species, say, but about ever new ranges of dates.
    */
   private static List<Expr> liftableTerms(Scan scan, Segment segment) {
-    List<Expr> all = RollupPlan.unguardedFilter(scan).conjuncts();
+    // A lifted term runs on the cells' values, some of which only deleted rows may have had.
+    List<Expr> all =
+        scan.readersTerms().stream()
+            .filter(term -> !scan.hidesRows() || Leakproof.is(term))
+            .toList();
     if (hasFewTuples(all, scan, segment)) {
       return all;
     }

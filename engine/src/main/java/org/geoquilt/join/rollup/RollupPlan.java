@@ -152,8 +152,7 @@ final class RollupPlan {
 
   /** A policy is the same in all of a user's queries, so the cells keep it. */
   static Expr unguardedFilter(Scan scan) {
-    List<Expr> terms = scan.filter().conjuncts();
-    return scan.guard().isEmpty() ? scan.filter() : Expr.and(terms.subList(1, terms.size()));
+    return Expr.and(scan.readersTerms());
   }
 
   private static boolean isPivot(JoinEdge edge) {
@@ -216,7 +215,7 @@ final class RollupPlan {
     List<Expr> terms = new ArrayList<>(unguardedFilter(scan).conjuncts());
     liftedFilter.conjuncts().forEach(terms::remove);
     keepsFilter = !terms.isEmpty();
-    Expr kept = Expr.and(PlanBuilder.concat(scan.guard().stream().toList(), terms));
+    Expr kept = Expr.and(PlanBuilder.concat(scan.guards(), terms));
     cellRows =
         new JoinChain(
             new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), kept),
@@ -330,7 +329,7 @@ final class RollupPlan {
     outputs.add(new Expr.Input(width, Type.BIGINT));
     IntUnaryOperator moved = column -> column < end ? column : column + 1;
     List<JoinEdge> edges = new ArrayList<>(rows.edges());
-    Scan bare = JoinChain.withRowId(side.scan(), side.scan().guard().orElse(Expr.TRUE));
+    Scan bare = JoinChain.withRowId(side.scan(), Expr.and(side.scan().guards()));
     edges.set(pivot, edges.get(pivot).withSide(JoinChain.leaf(side, bare, outputs)));
     for (int later = pivot + 1; later < edges.size(); later++) {
       edges.set(later, edges.get(later).renumber(moved));

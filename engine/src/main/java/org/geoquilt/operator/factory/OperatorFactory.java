@@ -1,5 +1,6 @@
 package org.geoquilt.operator.factory;
 
+import org.geoquilt.plan.Fence;
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -99,6 +100,7 @@ public final class OperatorFactory {
     return switch (plan) {
       case Values values -> BatchSource.inSlices(values.rows());
       case Filter filter -> filter(filter);
+      case Fence barrier -> open(barrier.input());
       case Project project -> project(project);
       case Union union -> union(union);
       case IterativeDeepening attempts -> new DeepeningOperator(attempts, this::open, context);

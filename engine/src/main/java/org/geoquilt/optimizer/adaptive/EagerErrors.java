@@ -1,5 +1,8 @@
 package org.geoquilt.optimizer.adaptive;
 
+import org.geoquilt.plan.Leakproof;
+import org.geoquilt.plan.Guard;
+import org.geoquilt.catalog.Snapshot;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,20 +32,18 @@ import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.Values;
 
 /**
- * Makes the errors of a spatial join independent of hidden rows. Workers evaluate one table's
- * expressions only where the other table has rows, be those hidden or not. So an expression that
- * always fails would tell its author where hidden rows lie. Before such a join runs, this evaluates
- * those expressions for all rows of their table, and so raises any error wherever that is.
+ * Makes the errors of a spatial join independent of hidden rows. A search goes by the boxes of
+ * neighbouring rows and by the widest shape, hidden or not. By those it spares other tables, and the
+ * steps before it, the rows that cannot match. So a step that always fails would tell its author
+ * where hidden rows lie.
  *
- * <p>An edge also spares the steps before it the rows that cannot match. It goes by the boxes of
- * neighbouring rows and by the widest shape, hidden or not. So those steps are first run alone.
+ * <p>Only what is {@link Leakproof} or among the {@link LeakproofEdges} is left to that. Every other
+ * step that can be spared first runs alone on all its visible rows, and so fails wherever they lie.
  *
  * @param gateway distributes a plan and runs it
  */
-public record EagerErrors(Function<Plan, BatchSource> gateway) {
-  private static final double HALF_CIRCLE = 180;
-
-  /** It runs nothing unless the plan joins a {@linkplain Scan#CONCEALED concealed} table. */
+public record EagerErrors(Snapshot snapshot, Function<Plan, BatchSource> gateway) {
+  /** It runs nothing unless the plan joins a table that {@linkplain Scan#hidesRows hides rows}. */
   public void raiseIn(Plan plan) {
     List<JoinEdge> edges = new ArrayList<>();
     Plan probes = plan;
@@ -56,43 +57,45 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
       }
       probes = probes.inputs().getFirst();
     }
+    probes.inputs().forEach(this::raiseIn);
     List<JoinSide> sides = edges.stream().flatMap(edge -> edge.side().withNested()).toList();
-    long concealed = sides.stream().filter(EagerErrors::isConcealed).count();
-    concealed += isConcealed(probes) ? 1 : 0;
-    if (concealed > 0 && probes instanceof Scan && !edges.isEmpty()) {
-      raiseInSteps(plan.inputs().getFirst());
-    }
-    for (JoinSide side : sides) {
+    long hiding = sides.stream().filter(EagerErrors::hidesRows).count() + (hidesRows(probes) ? 1 : 0);
+    // A run searches the sides beyond it, so those must have been tried before it.
+    for (JoinSide side : sides.reversed()) {
       switch (side) {
         case JoinSide.BroadcastSide broadcast -> raiseIn(broadcast.rows());
-        case JoinSide.IndexedSide indexed -> {
-          Plan rows = PlanBuilder.spatialJoins(indexed.scan(), indexed.edges());
-          if (indexed.withNested().anyMatch(EagerErrors::isConcealed)) {
-            raiseInSteps(rows);
-          }
-          if (concealed > (isConcealed(indexed.scan()) ? 1 : 0) && mayFail(indexed)) {
-            evaluate(new Filter(rows, indexed.filter()), indexed.outputs());
-          }
-        }
+        case JoinSide.IndexedSide indexed when hiding > 0 ->
+            raiseInSide(indexed, hiding > (hidesRows(indexed) ? 1 : 0));
+        case JoinSide.IndexedSide _ -> {}
       }
     }
-    probes.inputs().forEach(this::raiseIn);
+    if (hiding > 0 && probes instanceof Scan && !edges.isEmpty()) {
+      raiseInSteps(plan.inputs().getFirst());
+    }
   }
 
-  /** Runs each beginning of a pipeline over a scan whose last step may fail, the shortest first. */
+  private void raiseInSide(JoinSide.IndexedSide side, boolean isBesideHiddenRows) {
+    Plan rows = PlanBuilder.spatialJoins(side.scan(), side.edges());
+    raiseInSteps(rows);
+    if (isBesideHiddenRows
+        && !(Leakproof.is(side.filter()) && side.outputs().stream().allMatch(Leakproof::is))) {
+      evaluate(new Filter(rows, side.filter()), side.outputs());
+    }
+  }
+
+  /** Runs each beginning of a pipeline over a scan that needs it, the shortest first. */
   private void raiseInSteps(Plan steps) {
     if (!(steps instanceof Scan)) {
       raiseInSteps(steps.inputs().getFirst());
     }
-    boolean mayFail =
+    boolean isSafe =
         switch (steps) {
-          case Scan scan -> scan.readersTerms().stream().anyMatch(Expressions::mayFail);
-          case SpatialJoin(_, JoinEdge edge) ->
-              edge.predicate().reach() == SpatialPredicate.Reach.GEODESIC
-                  || expressionsOf(edge).anyMatch(Expressions::mayFail);
-          default -> false;
+          case Scan scan -> scan.filter().conjuncts().stream().allMatch(Guard::maySeeAllRows);
+          case SpatialJoin join -> new LeakproofEdges(snapshot).includes(join);
+          // No later edge spares another step any rows.
+          default -> true;
         };
-    if (mayFail) {
+    if (!isSafe) {
       evaluate(steps, List.of());
     }
   }
@@ -101,59 +104,12 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
     return step instanceof Filter || step instanceof Project;
   }
 
-  private static boolean isConcealed(JoinSide side) {
-    return side instanceof JoinSide.IndexedSide indexed && isConcealed(indexed.scan());
+  private static boolean hidesRows(JoinSide side) {
+    return side instanceof JoinSide.IndexedSide indexed && indexed.scan().hidesRows();
   }
 
-  private static boolean isConcealed(Plan plan) {
-    return plan instanceof Scan scan
-        ? scan.name().equals(Scan.CONCEALED)
-        : plan.inputs().stream().anyMatch(EagerErrors::isConcealed);
-  }
-
-  private static boolean mayFail(JoinSide.IndexedSide side) {
-    return expressionsOf(side).anyMatch(Expressions::mayFail)
-        || !side.edges().stream().allMatch(edge -> canCompareShapes(side.geometry(), edge));
-  }
-
-  /** Whether the predicate of one of a side's own edges is sure to accept all the shapes. */
-  private static boolean canCompareShapes(GeometrySummary probes, JoinEdge edge) {
-    SpatialPredicate.Reach reach = edge.predicate().reach();
-    if (!edge.probesWith(0) || !isValidFor(reach, probes)) {
-      return false;
-    }
-    return switch (edge.side()) {
-      case JoinSide.IndexedSide other ->
-          isValidFor(reach, other.geometry())
-              && new SridCheck(reach, other.geometry().srids()).accepts(probes.srids());
-      case JoinSide.BroadcastSide other ->
-          reach != SpatialPredicate.Reach.GEODESIC
-              && (other.rows() instanceof Broadcast broadcast ? broadcast.input() : other.rows())
-                  instanceof Values values
-              && other.operand().geometry() instanceof Expr.Input(int column, _)
-              && new SridCheck(reach, SridCheck.sridsOf(values.rows().column(column)))
-                  .accepts(probes.srids());
-    };
-  }
-
-  /** A geography needs longitudes and latitudes, and no edge between antipodes. */
-  private static boolean isValidFor(SpatialPredicate.Reach reach, GeometrySummary shapes) {
-    return reach != SpatialPredicate.Reach.GEODESIC
-        || (Set.of(0, Geometries.WGS_84).containsAll(shapes.srids())
-            && shapes.span() < HALF_CIRCLE
-            && EnvelopeExpansion.isFaithful(reach, shapes.extent()));
-  }
-
-  private static Stream<Expr> expressionsOf(JoinSide.IndexedSide side) {
-    return Streams.concat(
-        Stream.of(side.scan().filter(), side.filter()),
-        side.outputs().stream(),
-        side.edges().stream().flatMap(EagerErrors::expressionsOf));
-  }
-
-  private static Stream<Expr> expressionsOf(JoinEdge edge) {
-    return Stream.of(edge.residual(), edge.probe().geometry(), edge.probe().distance())
-        .filter(Objects::nonNull);
+  private static boolean hidesRows(Plan plan) {
+    return Scan.allIn(plan).anyMatch(Scan::hidesRows);
   }
 
   /** Computes the values for all the rows. Only a few groups reach the gateway. */
@@ -162,7 +118,7 @@ public record EagerErrors(Function<Plan, BatchSource> gateway) {
         Stream.concat(
                 Stream.of(Expr.TRUE),
                 values.stream()
-                    .filter(Expressions::mayFail)
+                    .filter(value -> !Leakproof.is(value))
                     .map(value -> Expressions.call("is_null", value)))
             .toList();
     try (BatchSource groups =

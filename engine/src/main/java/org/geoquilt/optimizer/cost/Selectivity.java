@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.cost;
 
+import org.geoquilt.expression.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ record Selectivity(IntFunction<Optional<ValueDistribution>> columns) {
       case "is_not_null" -> column(arguments.getFirst()).map(values -> 1 - values.nulls());
       case "=" -> among(arguments).or(() -> among(arguments.reversed()));
       case "in" -> among(arguments);
-      case "coalesce" -> Scan.unsealed(term).map(this::of);
+      case ExpressionCompiler.GUARD -> Optional.of(of(arguments.getFirst()));
       case "<>" -> among(arguments).or(() -> among(arguments.reversed())).map(equal -> 1 - equal);
       case "not" ->
           isKnown(arguments.getFirst())

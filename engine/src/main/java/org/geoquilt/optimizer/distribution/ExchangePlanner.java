@@ -47,7 +47,8 @@ public final class ExchangePlanner {
           new Placed(plan, new Distribution.Tiled(scan.columns().indexOf(Scan.ROW_ID)));
 
       case Values _ -> Placed.atGateway(plan);
-      case Fence fence -> place(fence.input());
+      case Fence(Plan input, boolean secures) ->
+          place(input).then(rows -> secures && endsInSearch(rows) ? new Fence(rows, true) : rows);
       case Project _, Filter _, Join _ when Determinism.callsSequences(plan) ->
           Placed.atGateway(plan.mapInputs(ExchangePlanner::plan));
       case Project project -> project(project);
@@ -63,6 +64,18 @@ public final class ExchangePlanner {
       case SpatialJoin _, NearestSearch _, NearestJoin _ -> SpatialPlacement.place(plan);
       case DistributedPlan _, RemoteProbe _, HaloScan _, FragmentScan _ ->
           throw new IllegalArgumentException("the plan is already distributed");
+    };
+  }
+
+  /**
+   * Workers fuse spatial joins with the joins and aggregates above them, and a rollup even computes
+   * on pairs that the query's conditions drop. So a barrier over such a join stays in the plan.
+   */
+  private static boolean endsInSearch(Plan rows) {
+    return switch (rows) {
+      case Project _, Filter _, Union _ ->
+          rows.inputs().stream().anyMatch(ExchangePlanner::endsInSearch);
+      default -> rows instanceof SpatialJoin;
     };
   }
 

@@ -125,7 +125,7 @@ public final class PlanPrinter {
 
   private String title(Plan plan, List<String> names) {
     return switch (plan) {
-      case Scan scan -> "Scan %s (%d rows)".formatted(scan.name(), table(scan).rows());
+      case Scan scan -> "Scan %s (%d rows)".formatted(scan.shownName(), table(scan).rows());
       case Values values -> "Values (%d rows)".formatted(values.rows().size());
       case Filter filter -> "Filter " + ExpressionPrinter.of(filter.condition(), names);
       case Join join ->
@@ -304,7 +304,7 @@ public final class PlanPrinter {
         column == Scan.HULL
             ? "raster_hull"
             : column < 0 ? "row_id" : table(scan).columns().get(column).name();
-    return scan.name() + "." + name;
+    return scan.shownName() + "." + name;
   }
 
   private static List<String> groups(

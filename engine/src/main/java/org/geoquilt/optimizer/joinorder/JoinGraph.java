@@ -148,9 +148,11 @@ final class JoinGraph {
       Collections.rotate(columns.subList(0, position + 1), 1);
       Collections.rotate(columnTypes.subList(0, position + 1), 1);
     }
+    // Among the graph's conditions, a guard that reads no column could go to another table.
+    Expr guards = Expr.and(scan.guards()).renumber(at -> columns.indexOf(scan.columns().get(at)));
     relations.add(
         new BaseRelation(
-            new Scan(scan.table(), scan.name(), columns, columnTypes, Expr.TRUE),
+            new Scan(scan.table(), scan.name(), columns, columnTypes, guards),
             scan.name(),
             types.size(),
             spatial ? table.geometry() : null,
@@ -159,7 +161,7 @@ final class JoinGraph {
     List<Expr> ids = newColumns(columnTypes);
     List<Expr> asScanned =
         scan.columns().stream().map(column -> ids.get(columns.indexOf(column))).toList();
-    return where(asScanned, scan.filter(), conditions);
+    return where(asScanned, Expr.and(scan.readersTerms()), conditions);
   }
 
   private List<Expr> newColumns(List<Type> added) {

@@ -1,5 +1,7 @@
 package org.geoquilt.optimizer.rule;
 
+import org.geoquilt.plan.Leakproof;
+import org.geoquilt.plan.Guard;
 import static org.geoquilt.plan.Determinism.canMerge;
 import static org.geoquilt.plan.Determinism.canMove;
 import static org.geoquilt.plan.Determinism.canPushTo;
@@ -104,7 +106,7 @@ public final class PredicatePushdown {
     if (becomesOneScan(barrier)) {
       return push(withTermsKeptInScan(apply(barrier.input())), conditions);
     }
-    List<Expr> staying = extract(conditions, Expressions::mayFail);
+    List<Expr> staying = extract(conditions, term -> !Leakproof.isWithin(barrier, term));
     Plan input =
         barrier.input() instanceof Sort sort && sort.limit() == Long.MAX_VALUE
             ? sort.mapInputs(rows -> push(rows, conditions))
@@ -122,21 +124,20 @@ public final class PredicatePushdown {
   }
 
   /**
-   * A spatial condition with a constant shape would leave the scan's filter to become a join, which
-   * runs after the remaining terms. So it is sealed. The terms that cannot fail are sealed
-   * together, as the scan's {@link Scan#guard}.
+   * Makes every term of the barrier a {@link Guard}. The leakproof ones become one, which comes
+   * first, since a segment tests those on its packed columns and keeps the result.
    */
   private static Plan withTermsKeptInScan(Plan plan) {
     if (!(plan instanceof Scan scan)) {
       return plan.mapInputs(PredicatePushdown::withTermsKeptInScan);
     }
-    List<Expr> terms = new ArrayList<>(scan.filter().conjuncts());
-    List<Expr> simple = extract(terms, term -> !Expressions.mayFail(term));
-    terms.replaceAll(term -> SpatialCondition.of(term).isEmpty() ? term : Scan.sealed(term));
+    List<Expr> terms = new ArrayList<>(scan.readersTerms());
+    List<Expr> simple = extract(terms, Leakproof::is);
     if (!simple.isEmpty()) {
-      terms.addFirst(Scan.sealed(Expr.and(simple)));
+      terms.addFirst(Expr.and(simple));
     }
-    return new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(terms));
+    terms.replaceAll(term -> new Guard(term, scan.guards().isEmpty()).term());
+    return scan.withFilter(PlanBuilder.concat(scan.guards(), terms));
   }
 
   /** For a step that only appends columns, and treats rows that differ in these apart. */

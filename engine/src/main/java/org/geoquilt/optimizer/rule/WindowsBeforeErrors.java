@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.rule;
 
+import org.geoquilt.plan.Leakproof;
 import java.util.ArrayList;
 import java.util.List;
 import org.geoquilt.expression.Expressions;
@@ -15,8 +16,8 @@ import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
 
 /**
- * Predicate pull-up for a {@linkplain Scan#CONCEALED concealed} table that is searched in a
- * constant window: the terms of its filter that may fail are tested only on the rows in the window.
+ * Predicate pull-up for a table that {@linkplain Scan#hidesRows hides rows} and is searched in a
+ * constant window: the reader's terms that are not {@link Leakproof} are tested only on the rows in the window.
  * In the scan they would meet the rows near it too, which hidden rows help to choose, and so would
  * first have to be tried on the whole table. See
  * journal/bugs/errors-told-the-boxes-of-hidden-rows.md.
@@ -28,18 +29,17 @@ public final class WindowsBeforeErrors {
   public static Plan apply(Plan plan) {
     Plan step = plan.mapInputs(WindowsBeforeErrors::apply);
     if (!(step instanceof SpatialJoin(Scan scan, JoinEdge edge)
-        && scan.name().equals(Scan.CONCEALED)
+        && scan.hidesRows()
         && isWindow(edge))) {
       return step;
     }
     List<Expr> terms = new ArrayList<>(scan.readersTerms());
-    List<Expr> later = PlanBuilder.extract(terms, Expressions::mayFail);
+    List<Expr> later = PlanBuilder.extract(terms, term -> !Leakproof.is(term));
     if (later.isEmpty() || !later.stream().allMatch(Determinism::canMove)) {
       return step;
     }
-    scan.guard().ifPresent(terms::addFirst);
     return new SpatialJoin(
-        new Scan(scan.table(), scan.name(), scan.columns(), scan.types(), Expr.and(terms)),
+        scan.withFilter(PlanBuilder.concat(scan.guards(), terms)),
         edge.withResidual(Expr.and(PlanBuilder.concat(later, edge.residual().conjuncts()))));
   }
 

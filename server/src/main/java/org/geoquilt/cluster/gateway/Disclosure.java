@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.gateway;
 
+import org.geoquilt.optimizer.Optimizer;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +56,8 @@ public enum Disclosure {
   List<String> explain(Plan plan, Snapshot snapshot, Map<String, String> joins) {
     return switch (this) {
       case NOTHING -> NO_PLAN;
-      case STEPS -> new PlanPrinter(snapshot, /* countsTiles= */ false, Map.of()).lines(plan);
-      case EVERYTHING -> new PlanPrinter(snapshot, /* countsTiles= */ true, joins).lines(plan);
+      case STEPS -> Optimizer.explain(plan, snapshot, /* countsTiles= */ false, Map.of());
+      case EVERYTHING -> Optimizer.explain(plan, snapshot, /* countsTiles= */ true, joins);
     };
   }
 

@@ -1,0 +1,120 @@
+package org.geoquilt.optimizer.adaptive;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
+import org.geoquilt.data.type.Geometries;
+import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.join.probe.EnvelopeExpansion;
+import org.geoquilt.join.probe.SridCheck;
+import org.geoquilt.plan.Broadcast;
+import org.geoquilt.plan.JoinEdge;
+import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Leakproof;
+import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.plan.Scan;
+import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate.Reach;
+import org.geoquilt.plan.Values;
+import org.locationtech.jts.geom.Geometry;
+
+/**
+ * The allow-list of spatial joins that are {@link Leakproof}: a listed predicate, with no distance
+ * or a constant one that is valid, of shapes that are known to be comparable.
+ */
+record LeakproofEdges(Snapshot snapshot) {
+  private static final double HALF_CIRCLE = 180;
+
+  private static final Set<String> ON_THE_GLOBE = Set.of("st_intersects", "st_dwithin");
+
+  private static final Set<String> ON_THE_PLANE =
+      Set.of(
+          "&&",
+          "st_intersects",
+          "st_dwithin",
+          "st_contains",
+          "st_within",
+          "st_covers",
+          "st_coveredby");
+
+  /** It speaks of the join's last edge alone, and not of the steps that make its two inputs. */
+  boolean includes(SpatialJoin join) {
+    JoinEdge edge = join.edge();
+    Reach reach = edge.predicate().reach();
+    Set<String> listed = reach == Reach.GEODESIC ? ON_THE_GLOBE : ON_THE_PLANE;
+    return listed.contains(edge.predicate().test().function())
+        && Leakproof.is(edge.residual())
+        && isValidDistance(edge.probe().distance())
+        && shapesOf(join.input(), edge.probe().geometry())
+            .filter(probes -> isValidFor(reach, probes))
+            .flatMap(
+                probes ->
+                    sridsOf(edge.side(), reach)
+                        .filter(srids -> new SridCheck(reach, srids).accepts(probes.srids())))
+            .isPresent();
+  }
+
+  private static boolean isValidDistance(Expr distance) {
+    return distance == null
+        || (distance instanceof Expr.Constant(Double length, _)
+            && length >= 0
+            && Double.isFinite(length));
+  }
+
+  /** Returns the summary of the table whose tiled column this is, if it is one. */
+  private Optional<GeometrySummary> shapesOf(Plan rows, Expr shape) {
+    if (!(shape instanceof Expr.Input(int column, _))) {
+      return Optional.empty();
+    } else if (rows instanceof Scan scan) {
+      return snapshot
+          .table(scan.table())
+          .filter(table -> scan.columns().get(column) == Scan.placing(table.columns()))
+          .map(Table::geometry);
+    } else if (rows instanceof SpatialJoin(Plan input, JoinEdge edge)) {
+      int ofSide = column - PlanBuilder.width(input);
+      if (ofSide < 0) {
+        return shapesOf(input, shape);
+      } else if (edge.side() instanceof JoinSide.IndexedSide side
+          && side.geometryOutput() == ofSide) {
+        return Optional.of(side.geometry());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns nothing unless all of the side's shapes are known to suit the predicate. */
+  private static Optional<Set<Integer>> sridsOf(JoinSide side, Reach reach) {
+    return switch (side) {
+      case JoinSide.IndexedSide table ->
+          Optional.of(table.geometry())
+              .filter(shapes -> isValidFor(reach, shapes))
+              .map(GeometrySummary::srids);
+      case JoinSide.BroadcastSide sent ->
+          reach != Reach.GEODESIC && isValidDistance(sent.operand().distance())
+              ? sridsOfConstants(sent)
+              : Optional.empty();
+    };
+  }
+
+  private static Optional<Set<Integer>> sridsOfConstants(JoinSide.BroadcastSide side) {
+    Plan rows = side.rows() instanceof Broadcast broadcast ? broadcast.input() : side.rows();
+    return switch (side.operand().geometry()) {
+      case Expr.Constant(Geometry window, _) -> Optional.of(Set.of(window.getSRID()));
+      case Expr.Input(int column, _) when rows instanceof Values values ->
+          Optional.of(SridCheck.sridsOf(values.rows().column(column)));
+      default -> Optional.empty();
+    };
+  }
+
+  /** A geography needs longitudes and latitudes, and no edge between antipodes. */
+  private static boolean isValidFor(Reach reach, GeometrySummary shapes) {
+    return reach != Reach.GEODESIC
+        || (Set.of(0, Geometries.WGS_84).containsAll(shapes.srids())
+            && shapes.span() < HALF_CIRCLE
+            && EnvelopeExpansion.isFaithful(reach, shapes.extent()));
+  }
+}
