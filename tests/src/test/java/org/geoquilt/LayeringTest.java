@@ -1,5 +1,7 @@
 package org.geoquilt;
 
+import static java.util.stream.Collectors.toSet;
+import com.google.common.collect.Sets;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -128,6 +130,57 @@ class LayeringTest {
     return owner.isEquivalentTo(CompletableFuture.class)
         && (call.getName().endsWith("Async") || call.getName().equals("delayedExecutor"))
         && !call.getTarget().getRawParameterTypes().getLast().isEquivalentTo(Executor.class);
+  }
+
+  /** A rewrite may copy a scan. Whoever makes a new one for a client must ask TableAccess. */
+  @Test
+  void storedRowsHaveOneDoor() {
+    Set<String> forTheSystemsOwnUse =
+        Set.of(
+            "EarlierTables",
+            "KeyConflicts",
+            "KeySearch",
+            "LikelyQueries",
+            "ResidentStep",
+            "RowConflicts",
+            "RowIdSpans",
+            "RowSearch",
+            "RowVersions",
+            "TableRestore",
+            "TimeTravel",
+            "UniqueColumns",
+            "VolatileReadCheck",
+            "WarmUpQueries");
+    assertThat(callers("plan.Scan", "<init>", "sql"))
+        .isSubsetOf(Sets.union(forTheSystemsOwnUse, Set.of("BoundTable")))
+        .contains("BoundTable");
+    // The first two work for TableAccess, and the last only describes a policy.
+    assertThat(callers("sql.planner.BoundTable", "scan", "sql"))
+        .containsOnly("PastTable", "ChangedRows", "TableAccess", "PolicyColumns");
+  }
+
+  /** Whatever answers a client gets summaries from VisibleSummaries. */
+  @Test
+  void summariesHaveOneDoor() {
+    // A map's layer keeps the whole summary on the server, to spare work.
+    assertThat(callers("catalog.Table", "geometry|statistics|footprint", "session"))
+        .containsOnly("MapLayer");
+  }
+
+  /** Returns the classes, from one layer on, that call or refer to some of a class's methods. */
+  private static Set<String> callers(String type, String methods, String firstLayer) {
+    List<String> layers = LAYERS.subList(LAYERS.indexOf(firstLayer), LAYERS.size());
+    return CODE.get("org.geoquilt." + type).getAccessesToSelf().stream()
+        .filter(access -> access.getName().matches(methods))
+        .map(access -> access.getOriginOwner().getName().split("[.$]", -1))
+        .filter(path -> layers.contains(path[2]))
+        .map(
+            path ->
+                Stream.of(path)
+                    .filter(name -> Character.isUpperCase(name.charAt(0)))
+                    .findFirst()
+                    .orElseThrow())
+        .collect(toSet());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.geoquilt.console;
 
+import org.geoquilt.catalog.VisibleSummaries;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ record MapLayer(
    * @param areas whether it holds any polygon
    * @param hasKnownSystem false if the rows have several, or only hidden rows could tell
    * @param stored describes all the rows. It tells of hidden rows, and so stays on the server
+   * @param hidesStored whether the viewer must not see what is derived from that, such as a query
    */
   record Place(
       RunEvent.Heading column,
@@ -45,7 +48,8 @@ record MapLayer(
       boolean points,
       boolean areas,
       @JsonIgnore boolean hasKnownSystem,
-      @JsonIgnore GeometrySummary stored) {
+      @JsonIgnore GeometrySummary stored,
+      @JsonIgnore boolean hidesStored) {
     Box box() {
       return new Box(extent[0], extent[1], extent[2], extent[3]);
     }
@@ -86,10 +90,6 @@ record MapLayer(
         .orElseThrow(() -> SqlException.noSuchTable(text));
   }
 
-  boolean hidesRows() {
-    return rows != null && rows < 0;
-  }
-
   /** Its name in SQL. */
   String sql() {
     ListedName parts = ListedName.parse(name);
@@ -109,19 +109,20 @@ record MapLayer(
     boolean hidesRows = viewer.isSubjectToPolicies(table);
     List<RunEvent.Heading> columns = table.columns().stream().map(JsonRows::heading).toList();
     int tiled = Column.tiledAmong(table.columns());
+    Optional<GeometrySummary> summary = new VisibleSummaries(viewer, namespace).geometryOf(table);
     Place place =
         tiled < 0 || !table.columns().get(tiled).type().isSpatial()
             ? null
-            : hidesRows
-                ? anywhere(table.columns().get(tiled), table.geometry())
-                : place(columns.get(tiled), table.geometry(), reprojection);
+            : summary.isPresent()
+                ? place(columns.get(tiled), summary.get(), reprojection)
+                : anywhere(table.columns().get(tiled), table.geometry());
     return new MapLayer(
         new ListedName(namespace.schemaOf(table).name(), table.name()).text(),
         table.storesRows() ? Long.valueOf(hidesRows ? -1 : table.rows()) : null,
         // A policy can read any table, and the table's own counters would count its hidden rows.
         hidesRows
             ? snapshot.version() + "." + viewer.hashCode()
-            : table.id() + "." + table.committed().everAdded() + "." + table.rows(),
+            : table.id() + "." + table.log().version() + "." + table.rows(),
         columns,
         place);
   }
@@ -141,7 +142,8 @@ record MapLayer(
         declared.kind() == GeometryType.POINT,
         declared.kind() == GeometryType.POLYGON || declared.kind() == GeometryType.MULTIPOLYGON,
         declared.srid() != 0,
-        summary);
+        summary,
+        /* hidesStored= */ true);
   }
 
   private static Place place(
@@ -167,7 +169,8 @@ record MapLayer(
         summary.shapes() == 0,
         summary.area() > 0,
         hasOneSystem,
-        summary);
+        summary,
+        /* hidesStored= */ false);
   }
 
   /** Longitudes beyond the date line are drawn on its other side. */

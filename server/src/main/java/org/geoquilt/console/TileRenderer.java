@@ -59,7 +59,7 @@ record TileRenderer(ConsoleSession session, MapLayer layer, MapTile tile) {
    */
   private List<Object[]> read(List<WindowScan> scans, Function<WindowScan, String> query) {
     String sql = scans.stream().map(query).collect(joining(") UNION ALL (", "(", ")"));
-    String logged = layer.hidesRows() ? "-- a map tile of " + layer.sql() : sql;
+    String logged = layer.place().hidesStored() ? "-- a map tile of " + layer.sql() : sql;
     return session.read(new Command(session.parse(sql).getFirst().statement(), logged));
   }
 

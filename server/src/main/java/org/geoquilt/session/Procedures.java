@@ -72,6 +72,7 @@ record Procedures(GatewayServices services, Runnable checkpoint, Consumer<Notice
         for (List<Table> pair : Lists.partition(tables, 2)) {
           context.rights().requireOnAllRows(Privilege.SELECT, pair.getFirst());
           context.rights().requireOnAllRows(Privilege.INSERT, pair.getLast());
+          context.rights().requireCanHandOn(pair.getFirst(), pair.getLast());
           pair.forEach(context::noteRowsOf);
           load.ddl().append(pair.getFirst(), pair.getLast());
         }

@@ -615,7 +615,7 @@ class ConsoleTest {
             true,
             false,
             false,
-            GeometrySummary.NONE);
+            GeometrySummary.NONE, false);
     assertThat(ExampleQuery.over(List.of(new MapLayer("nests", -1L, "", List.of(), place))))
         .map(ExampleQuery::title)
         .contains("Look at nests")

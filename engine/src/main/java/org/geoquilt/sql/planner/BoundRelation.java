@@ -21,7 +21,7 @@ import org.geoquilt.sql.tree.TableName;
 /**
  * What a name in FROM stands for. The last of its columns is the row's id.
  *
- * @param rows null for a view, which has no rows of its own
+ * @param rows null for a stored table or a view, whose rows only {@link TableAccess} gives
  */
 record BoundRelation(List<Column> columns, Supplier<Plan> rows) {
   static BoundRelation of(List<Column> columns, String rowId, Supplier<Plan> rows) {

@@ -46,11 +46,7 @@ record BoundTable(Table table, List<Integer> positions, List<String> names) {
     return columns;
   }
 
-  /** Returns a scan of these columns, and then of the row's id. */
-  Plan scan() {
-    return scan(table.name());
-  }
-
+  /** Returns a scan of these columns, and then of the row's id. It checks no right. */
   Plan scan(String name) {
     List<Type> types = columns().stream().map(Column::type).toList();
     return new Scan(

@@ -341,6 +341,7 @@ final class FunctionBody {
   /** Fails unless the statement's role may run it, and it leaves the caller's session alone. */
   void checkCanRun(StatementRights rights) {
     rights.require(Privilege.EXECUTE, function);
+    rights.noteText(rights.current(function));
     // A reader must not change what a view or a policy hides.
     if (names.isOfStoredText() && !asTheSessionReadsIt().equals(function)) {
       throw SqlException.unsupported(

@@ -53,7 +53,10 @@ public record InlinedRefresh(Table view, NameEnvironment environment) {
     Namespace namespace = environment.snapshot().namespace();
     return Stream.concat(
         user.dependencies().stream().flatMap(oid -> namespace.relation(oid).stream()),
-        isQueryFunction(user) ? lookedUpBy((UserFunction) user, names()).stream() : Stream.empty());
+        user instanceof UserFunction function
+                && (function.sources().isEmpty() || isQueryFunction(function))
+            ? lookedUpBy(function, names()).stream()
+            : Stream.empty());
   }
 
   private static List<Relation> lookedUpBy(UserFunction function, NameResolver names) {

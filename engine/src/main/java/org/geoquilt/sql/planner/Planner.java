@@ -104,19 +104,14 @@ public final class Planner {
   }
 
   /** A table's rows as they are stored: the id, and then every column. */
-  public static PlannedQuery planStoredRows(Table table) {
+  public static PlannedQuery planStoredRows(Table table, NameEnvironment environment) {
     List<Column> columns =
         PlanBuilder.concat(table.columns(), List.of(new Column("oid", Type.BIGINT)));
     int width = table.columns().size();
-    Plan scan =
-        new Scan(
-            table.id(),
-            table.name(),
-            PlanBuilder.concat(PlanBuilder.positions(0, width), List.of(Scan.ROW_ID)),
-            columns.stream().map(Column::type).toList(),
-            Expr.TRUE);
+    StatementBindings bindings =
+        new StatementBindings(environment, new Parameters(List.of()), true, ColumnNames.ROW_ID);
     return QueryPlanner.keep(
-        new PlannedQuery(scan, columns),
+        new PlannedQuery(bindings.access().storedRows(table, bindings), columns),
         PlanBuilder.concat(List.of(width), PlanBuilder.positions(0, table.namedColumns().size())));
   }
 

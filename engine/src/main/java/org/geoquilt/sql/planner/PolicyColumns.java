@@ -56,7 +56,7 @@ public final class PolicyColumns {
             .forPolicyOf(table, false, sources);
     bindings
         .relations()
-        .bind(RowSecurity.CANDIDATES, table.columns(), BoundTable.whole(table).scan());
+        .bind(RowSecurity.CANDIDATES, table.columns(), BoundTable.whole(table).scan(table.name()));
     List<Token> start =
         Lexer.tokens(
             "SELECT 1 FROM %s AS %s WHERE"

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.plan.Values;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -150,7 +151,11 @@ final class RelationBindings {
     return relations.get(table).columns();
   }
 
-  Plan rows(TableName table) {
+  boolean isComputed(TableName table) {
+    return !stored.containsKey(table) && rows(table) instanceof Values;
+  }
+
+  private Plan rows(TableName table) {
     return relations.get(table).rows().get();
   }
 
@@ -201,7 +206,7 @@ final class RelationBindings {
             ? bound.primaryKey()
             : List.of());
     String id = rowId.equals(RowIdColumn.TABLE_OID) ? ColumnNames.ROW_ID : rowId;
-    return BoundRelation.of(bound.columns(), id, bound::scan);
+    return BoundRelation.of(bound.columns(), id, null);
   }
 
   private Optional<BoundRelation> virtual(String schema, String name) {

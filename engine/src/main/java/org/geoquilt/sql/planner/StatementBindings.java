@@ -233,7 +233,8 @@ final class StatementBindings implements Bindings {
   /** In a view, a whole query is either a step of a recursion or that of a refresh. */
   @Override
   public boolean mustHideOrderOf(Plan rows) {
-    return (storesRows || viewDepth > 0) && mayFollowPlaces(rows);
+    return (storesRows || viewDepth > 0 || (sendsRows() && access.rights().conceals()))
+        && mayFollowPlaces(rows);
   }
 
   @Override
@@ -322,8 +323,8 @@ final class StatementBindings implements Bindings {
   }
 
   @Override
-  public Plan rows(TableName table) {
-    return relations.rows(table);
+  public boolean isComputed(TableName table) {
+    return relations.isComputed(table);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.catalog.VisibleSummaries;
 import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +84,8 @@ public final class StatementRights {
 
   private boolean appliesPolicies;
   private boolean readsChangedRows;
+  private boolean showsPlan;
+  private Consumer<Relation> textListener = _ -> {};
 
   /** The table whose rows ALTER TABLE is planning to copy, or null. */
   private Table rewritten;
@@ -167,6 +170,20 @@ public final class StatementRights {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "this would bypass the row-level security of table \"" + table.name() + "\"");
+    }
+  }
+
+  /** Requires that one table's files and summaries may become another's, and so its owner's. */
+  public void requireCanHandOn(Table source, Table target) {
+    Table from = current(source);
+    if (Stream.of(authority(), authorityOf(current(target).owningRole()))
+        .allMatch(each -> VisibleSummaries.hidesRemovedRows(each, from))) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "only the owner of %s can hand on what it knows of its removed rows"
+              .formatted(Authority.describe(from)),
+          "Use INSERT ... SELECT.",
+          null);
     }
   }
 
@@ -403,6 +420,24 @@ public final class StatementRights {
    */
   public boolean conceals() {
     return conceals;
+  }
+
+  /** Says that its client will see its plan, which must then owe nothing to hidden summaries. */
+  public void noteShowsPlan() {
+    showsPlan = true;
+  }
+
+  boolean showsPlan() {
+    return showsPlan;
+  }
+
+  /** The listener is told of each view, function and table with policies before its text runs. */
+  public void beforeEachText(Consumer<Relation> listener) {
+    textListener = listener;
+  }
+
+  void noteText(Relation text) {
+    textListener.accept(text);
   }
 
   void notePolicies() {

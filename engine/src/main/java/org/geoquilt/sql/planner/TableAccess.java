@@ -1,5 +1,7 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.catalog.VisibleSummaries;
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -102,6 +104,7 @@ final class TableAccess {
   }
 
   TableAccess forView(Table view) {
+    rights.noteText(rights.current(view));
     if (!readerOf(view).equals(rights.role()) || isLent()) {
       earlier.checkNotRedefined(view);
     }
@@ -162,12 +165,12 @@ final class TableAccess {
    * An invoker's view lends nobody's rights. So whoever has written it, or a view above it, must
    * not be able to make a refresh store what only the materialised view's owner can read.
    */
-  private void checkAuthorsCanRead(BoundTable bound, TableScan mention) {
+  private void checkAuthorsCanRead(BoundTable bound, Supplier<List<Integer>> named) {
     Table table = rights.current(bound.table());
     for (String author : authors) {
       Authority authority = rights.authorityOf(author);
       if (!authority.hasPrivilegesOf(role)) {
-        checkCanRead(author, bound, mention);
+        checkCanRead(author, bound.table(), named);
         if (authority.isSubjectToPolicies(table)
             && !(authority().isSubjectToPolicies(table)
                 && authority
@@ -208,6 +211,11 @@ final class TableAccess {
             ViewReads.outermost(),
             earlier);
     inner.isPolicy = true;
+    rights.noteText(rights.current(table));
+    if (authors != null) {
+      inner.authors = List.of(rights.current(table).owningRole());
+      inner.readsAsInvoker = true;
+    }
     return inner;
   }
 
@@ -272,28 +280,26 @@ final class TableAccess {
     rights.require(role, Privilege.SELECT, sequence, Grant.WHOLE);
   }
 
-  private void checkCanRead(BoundTable bound, TableScan mention) {
-    checkCanRead(role, bound, mention);
+  private void checkCanRead(BoundTable bound, Supplier<List<Integer>> named) {
+    checkCanRead(role, bound.table(), named);
     if (readsAsInvoker) {
-      checkAuthorsCanRead(bound, mention);
+      checkAuthorsCanRead(bound, named);
     }
   }
 
-  private void checkCanRead(String reader, BoundTable bound, TableScan mention) {
-    Table table = bound.table();
+  private void checkCanRead(String reader, Table table, Supplier<List<Integer>> named) {
     if (rights.authorityOf(reader).has(Privilege.SELECT, rights.current(table))) {
-      Supplier<ColumnUses> ofQuery = uses;
-      rights.requireWhole(reader, table, () -> namedColumns(ofQuery.get(), bound, mention));
+      rights.requireWhole(reader, table, named);
     } else {
       rights.require(reader, Privilege.SELECT, table, Authority.ANY_COLUMN);
-      namedColumns(bound, mention)
-          .forEach(column -> rights.require(reader, Privilege.SELECT, table, column));
+      named.get().forEach(column -> rights.require(reader, Privilege.SELECT, table, column));
     }
   }
 
-  /** Returns the ids of the columns that the query names. A ctid counts as the whole table. */
-  private List<Integer> namedColumns(BoundTable bound, TableScan mention) {
-    return namedColumns(uses.get(), bound, mention);
+  /** Gives the ids of the columns that the query names. A ctid counts as the whole table. */
+  private Supplier<List<Integer>> namedColumns(BoundTable bound, TableScan mention) {
+    Supplier<ColumnUses> ofQuery = uses;
+    return () -> namedColumns(ofQuery.get(), bound, mention);
   }
 
   private static List<Integer> namedColumns(ColumnUses uses, BoundTable bound, TableScan mention) {
@@ -311,18 +317,32 @@ final class TableAccess {
   Plan rows(BoundTable bound, TableScan mention, StatementBindings bindings) {
     if (rights.rewrites(bound.table())) {
       rights.noteRead(bound.table());
-      return bound.scan();
+      return bound.scan(bound.table().name());
     }
+    return rows(bound, namedColumns(bound, mention), commandsOf(bound, mention), bindings);
+  }
+
+  /** Returns all the columns and the id of every row, to which no policy can be applied. */
+  Plan storedRows(Table table, StatementBindings bindings) {
+    rights.requireOnAllRows(Privilege.SELECT, table);
+    List<Integer> all = PlanBuilder.concat(table.columnIds().ids(), List.of(Grant.WHOLE));
+    return rows(BoundTable.whole(table), () -> all, List.of(Policy.Command.SELECT), bindings);
+  }
+
+  private Plan rows(
+      BoundTable bound,
+      Supplier<List<Integer>> named,
+      List<Policy.Command> commands,
+      StatementBindings bindings) {
     Table table = rights.current(bound.table());
-    List<Policy.Command> commands = commandsOf(bound, mention);
     if (commands.contains(Policy.Command.SELECT)) {
-      checkCanRead(bound, mention);
-      earlier.checkCanRead(bound.table(), () -> namedColumns(bound, mention), authority());
+      checkCanRead(bound, named);
+      earlier.checkCanRead(bound.table(), named, authority());
     }
     Optional<PastTable> past = PastTable.of(table, environment);
     List<Integer> droppedColumns =
-        past.map(then -> checkCanReadPast(then, bound, mention)).orElse(List.of());
-    String name = table.name();
+        past.map(then -> checkCanReadPast(then, named)).orElse(List.of());
+    String name = hidesRemovedRows(table, past) ? Scan.hidingPastOf(table.name()) : table.name();
     if (!droppedColumns.isEmpty() || !statementCanReadAll(table)) {
       name = Scan.CONCEALED;
       rights.noteConcealedData();
@@ -331,8 +351,8 @@ final class TableAccess {
     }
     Plan rows =
         authority().isSubjectToPolicies(table)
-            ? filtered(bound, name, mention, commands, bindings)
-            : unfiltered(bound, name, mention);
+            ? filtered(bound, name, named, commands, bindings)
+            : unfiltered(bound, name, named);
     int tiled = Column.tiledAmong(table.columns());
     boolean hidesPlaces =
         tiled >= 0
@@ -342,6 +362,17 @@ final class TableAccess {
     return hidesPlaces
         ? Fence.securityBarrier(rows, SortKey.ascending(List.of(bound.positions().size())))
         : rows;
+  }
+
+  /**
+   * The role reader sees the tiles and the work on them, which tell roughly where rows have lain. So
+   * its queries keep their speed, and only a plan that is shown to it is made without the summaries.
+   */
+  private boolean hidesRemovedRows(Table table, Optional<PastTable> past) {
+    Authority reader = rights.authority();
+    return (rights.showsPlan() || !reader.holds(Role.READER))
+        && Stream.concat(Stream.of(table), past.flatMap(PastTable::today).stream())
+            .anyMatch(state -> VisibleSummaries.hidesRemovedRows(reader, state));
   }
 
   private boolean statementCanReadAll(Table table) {
@@ -356,7 +387,7 @@ final class TableAccess {
    * Returns the ids of the columns that the statement's role cannot read because they have been
    * dropped. A view's owner does not lend its right to what has been dropped or replaced.
    */
-  private List<Integer> checkCanReadPast(PastTable past, BoundTable bound, TableScan mention) {
+  private List<Integer> checkCanReadPast(PastTable past, Supplier<List<Integer>> named) {
     past.checkCanUseSchema(authority());
     past.checkStillExists(rights.authority());
     past.checkNotRefreshed(rights.authority());
@@ -366,7 +397,7 @@ final class TableAccess {
     List<Integer> hidden = past.hiddenColumns(rights.authority());
     for (int column : hidden) {
       // Row ids tell of the column by which the rows were placed, which may be this one.
-      if (!Collections.disjoint(namedColumns(bound, mention), List.of(column, Grant.WHOLE))) {
+      if (!Collections.disjoint(named.get(), List.of(column, Grant.WHOLE))) {
         throw past.denied(
             "The column \"%s\" has been dropped, so only the table's owner can read it."
                 .formatted(past.then().column(column).orElseThrow().name()));
@@ -379,7 +410,7 @@ final class TableAccess {
   private List<Policy.Command> commandsOf(BoundTable bound, TableScan mention) {
     if (!mention.equals(target)) {
       return List.of(Policy.Command.SELECT);
-    } else if (namedColumns(bound, mention).isEmpty() && !rights.readsChangedRows()) {
+    } else if (namedColumns(bound, mention).get().isEmpty() && !rights.readsChangedRows()) {
       return List.of(targetCommand);
     }
     rights.noteReadsChangedRows();
@@ -389,13 +420,13 @@ final class TableAccess {
   private Plan filtered(
       BoundTable bound,
       String name,
-      TableScan mention,
+      Supplier<List<Integer>> named,
       List<Policy.Command> commands,
       StatementBindings bindings) {
     Table table = rights.current(bound.table());
     // Rows that the workers wrote are numbered by place, so a gap in the ids would show a hidden
     // one.
-    if (namedColumns(bound, mention).contains(Grant.WHOLE)) {
+    if (named.get().contains(Grant.WHOLE)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for the row ids of table " + table.name(),
@@ -411,17 +442,17 @@ final class TableAccess {
       return columnsOf(bound, policies.apply(BoundTable.whole(table).scan(name), table));
     }
     return PolicyConditions.of(authority(), table).passesAllOf(PolicyConditions.NONE)
-        ? unfiltered(bound, name, mention)
+        ? unfiltered(bound, name, named)
         : columnsOf(bound, past.get().unchangedRows(policies, remaining, environment));
   }
 
   /** Returns the rows of a table from which no policy hides any, though a view may. */
-  private Plan unfiltered(BoundTable bound, String name, TableScan mention) {
+  private Plan unfiltered(BoundTable bound, String name, Supplier<List<Integer>> named) {
     return PastTable.of(rights.current(bound.table()), environment)
         .filter(
             past ->
                 (!role.equals(rights.role()) && !statementCanReadAll(bound.table()))
-                    || !past.wasReadable(rights, () -> namedColumns(bound, mention)))
+                    || !past.wasReadable(rights, named))
         .map(
             past -> columnsOf(bound, past.unchangedRows((scan, _) -> scan, remaining, environment)))
         .orElseGet(() -> bound.scan(name));
@@ -438,11 +469,12 @@ final class TableAccess {
 
   /** See {@link Bindings#enterView}. */
   Supplier<Bindings.Barrier> enterView(Table view, ViewQuery query, TableScan mention) {
-    checkCanRead(BoundTable.whole(view), mention);
+    Supplier<List<Integer>> named = namedColumns(BoundTable.whole(view), mention);
+    checkCanRead(BoundTable.whole(view), named);
     Optional<PastTable> past = PastTable.of(rights.current(view), environment);
-    past.ifPresent(then -> checkCanReadPast(then, BoundTable.whole(view), mention));
+    past.ifPresent(then -> checkCanReadPast(then, named));
     TableAccess inner = ((StatementBindings) query.bindings()).access();
-    inner.earlier.noteColumnsRead(view, () -> namedColumns(BoundTable.whole(view), mention));
+    inner.earlier.noteColumnsRead(view, named);
     ViewReads ofView = inner.reads;
     int before = concealed.size();
     return () -> {

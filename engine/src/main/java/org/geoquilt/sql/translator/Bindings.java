@@ -19,14 +19,14 @@ import org.geoquilt.sql.tree.TableName;
 public interface Bindings {
   List<Column> columns(TableName table);
 
-  /** Of anything but a view. The last column is the row's id, which grows with each row added. */
-  Plan rows(TableName table);
+  /** Whether the gateway holds the relation's rows, in their order. */
+  boolean isComputed(TableName table);
 
   Optional<ViewQuery> view(TableName table);
 
   /**
-   * Returns those of {@link #rows} that this mention of a table may reach. Fails with 42501 if the
-   * query lacks a privilege on it.
+   * Returns the rows that this mention of anything but a view may reach. The last column is the
+   * row's id, which grows with each row added. Fails with 42501 if the query lacks a privilege.
    */
   Plan permittedRows(TableName table, TableScan mention);
 
@@ -40,7 +40,7 @@ public interface Bindings {
   enum Barrier {
     /** The reader could read those tables anyway. */
     NONE,
-    /** No expression that may fail is evaluated for a row that the view leaves out. */
+    /** Only what is leakproof is evaluated for a row that the view leaves out. */
     ROWS,
     /** The view also hides where rows lie, so they must not come in the order of their places. */
     ROWS_AND_ORDER
@@ -48,7 +48,7 @@ public interface Bindings {
 
   /**
    * Whether the rows of a whole query must be sorted by their logical order. So it is if they will
-   * be numbered as they come, and would otherwise come in the order of some table's places.
+   * be numbered as they come or go to a role from which anything is hidden, and would otherwise come in the order of some table's places.
    */
   boolean mustHideOrderOf(Plan rows);
 

@@ -46,7 +46,7 @@ enum OrderPromise {
     return bindings
         .view(table)
         .map(view -> of(view.root(), view.bindings()))
-        .orElseGet(() -> bindings.rows(table) instanceof Values ? KEPT : NONE);
+        .orElseGet(() -> bindings.isComputed(table) ? KEPT : NONE);
   }
 
   /** What a projection or a filter does to an order. A subquery is a join, and a window a sort. */

@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
@@ -25,6 +26,10 @@ record DefinitionRights(StatementContext context) {
     switch (statement) {
       case Statement.AlterTable alter -> checkCanAlter(alter.table());
       case Statement.AlterSequence alter -> checkCanAlter(alter.name());
+      case Statement.Comment comment when comment.kind() == RelationKind.FUNCTION -> {
+        Relation function = context.rights().current(context.names().require(comment.table()));
+        context.rights().require(authority -> authority.checkOwns(function));
+      }
       case Statement.Comment comment -> checkCanAlter(comment.table());
       case Statement.CreateIndex create -> checkCanAlter(create.table());
       case Statement.Refresh refresh -> checkCanAlter(refresh.view());

@@ -1,5 +1,6 @@
 package org.geoquilt.session.dml;
 
+import org.geoquilt.plan.Fence;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -76,6 +77,8 @@ final class Returning {
                   scan.columns(), PlanBuilder.positions(0, table.columns().size()))
               == 0 ->
           Optional.of(PlanBuilder.columns(scan));
+      // Policies and column grants put the table behind a barrier, which has its columns.
+      case Fence barrier when barrier.secures() -> Optional.of(PlanBuilder.columns(barrier));
       case Project(Plan input, List<Expr> values) ->
           valuesOfOneRow(input)
               .map(below -> values.stream().map(each -> PlanBuilder.through(below, each)).toList());

@@ -48,7 +48,7 @@ public final class QueryStatements {
   public static StatementResult copy(Statement.CopyTo copy, StatementContext context) {
     PlannedQuery query =
         copy.options().isBackup() && copy.wholeTable() != null
-            ? storedRows(context.table(copy.wholeTable()), context.rights())
+            ? storedRows(context.table(copy.wholeTable()), context)
             : context.plan(copy);
     CopyWriter writer = new CopyWriter(copy.options(), query.columns());
     String zone = SessionZone.current().getId();
@@ -58,12 +58,11 @@ public final class QueryStatements {
         writer, context.queries().start(query.plan(), new ResultForm.Encoded(encoding)));
   }
 
-  private static PlannedQuery storedRows(Table table, StatementRights rights) {
-    rights.requireOnAllRows(Privilege.SELECT, table);
+  private static PlannedQuery storedRows(Table table, StatementContext context) {
     if (!table.storesRows()) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + table.name() + "\" stores no rows");
     }
-    return Planner.planStoredRows(table);
+    return Planner.planStoredRows(table, context);
   }
 
   public static StatementResult explain(
@@ -71,8 +70,9 @@ public final class QueryStatements {
     if (explain.analyze() && !(explain.statement() instanceof Statement.Query)) {
       throw SqlException.unsupported("EXPLAIN ANALYZE of anything but a query");
     }
-    Plan plan = context.plan(explain.statement()).plan();
     StatementRights rights = context.rights();
+    rights.noteShowsPlan();
+    Plan plan = context.plan(explain.statement()).plan();
     Disclosure shown =
         Disclosure.of(
             rights.authority(), rights.conceals(), context.transaction().access()::latest);

@@ -24,9 +24,10 @@ import org.geoquilt.sql.planner.StatementRights;
  */
 final class RefreshParameters {
   private final Settings settings;
+  private final StatementRights caller;
 
   /** The owner of a text that the session's role does not own, if there is one. */
-  private final Optional<String> stranger;
+  private Optional<String> stranger = Optional.empty();
 
   /** The string literals in the materialised view's query, if that role owns it. */
   private final Set<String> ownLiterals;
@@ -34,19 +35,27 @@ final class RefreshParameters {
   /** The first of the texts is the materialised view. */
   RefreshParameters(List<Relation> texts, StatementRights caller, Settings settings) {
     this.settings = settings;
-    Predicate<String> isTrusted =
-        owner ->
-            caller.authority().roles().contains(owner)
-                || caller.authorityOf(owner).hasPrivilegesOf(caller.role());
-    stranger = texts.stream().map(Relation::owningRole).filter(isTrusted.negate()).findFirst();
+    this.caller = caller;
     Table view = (Table) texts.getFirst();
     ownLiterals =
-        isTrusted.test(view.owningRole())
+        isTrusted(view.owningRole())
             ? Lexer.tokens(view.view().orElseThrow().query()).stream()
                 .filter(token -> token.kind() == Token.Kind.STRING)
                 .map(Token::text)
                 .collect(Collectors.toSet())
             : Set.of();
+  }
+
+  /** A group of the caller's is a stranger, since any other member may have written its texts. */
+  private boolean isTrusted(String owner) {
+    return caller.authorityOf(owner).hasPrivilegesOf(caller.role());
+  }
+
+  /** Says that the refresh runs this text. */
+  void admit(Relation text) {
+    if (stranger.isEmpty() && !isTrusted(text.owningRole())) {
+      stranger = Optional.of(text.owningRole());
+    }
   }
 
   void checkCanRead(String systemTable) {

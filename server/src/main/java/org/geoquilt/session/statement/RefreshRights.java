@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import java.util.LinkedHashSet;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,7 @@ import org.geoquilt.sql.planner.StatementRights;
 
 /**
  * What the query of a materialised view may ask of the session. As in PostgreSQL, it runs as the
- * view's owner. But other roles may have written the views and functions under it, and may read
+ * view's owner. But other roles may have written the views, functions and policies under it, and may read
  * what it stores, so it must show them nothing that only that owner can see.
  */
 final class RefreshRights {
@@ -39,25 +40,36 @@ final class RefreshRights {
   private final RefreshParameters parameters;
   private final StatementRights ofOwner;
 
-  /** The owners of those views and functions, but for any that has all the rights of its owner. */
-  private final List<Authority> authors;
+  /** The owners of the texts that run, but for any that has all the rights of the view's owner. */
+  private final Set<Authority> authors = new LinkedHashSet<>();
+
+  /** Those of them who choose what is stored, unlike the author of a policy. */
+  private final List<Authority> readers;
 
   RefreshRights(
       Table view, StatementRights ofOwner, List<Relation> texts, RefreshParameters parameters) {
     this.parameters = parameters;
     this.view = view;
     this.ofOwner = ofOwner;
-    List<Relation> foreign =
-        texts.stream()
-            .filter(text -> !ofOwner.authorityOf(text.owningRole()).hasPrivilegesOf(ofOwner.role()))
-            .toList();
-    foreign.forEach(RefreshRights::checkUsesNoSequence);
-    authors = foreign.stream().map(text -> ofOwner.authorityOf(text.owningRole())).toList();
+    texts.forEach(this::admit);
+    readers = List.copyOf(authors);
+    // Only planning finds out which policies apply, and what those call.
+    ofOwner.beforeEachText(this::admit);
+  }
+
+  private void admit(Relation text) {
+    parameters.admit(text);
+    Authority author = ofOwner.authorityOf(text.owningRole());
+    if (!author.hasPrivilegesOf(ofOwner.role())) {
+      checkUsesNoSequence(text);
+      authors.add(author);
+    }
   }
 
   /** A function cannot do that in any case. */
   private static void checkUsesNoSequence(Relation text) {
     if (text instanceof Table inner
+        && inner.view().isPresent()
         && Lexer.tokens(inner.view().orElseThrow().query()).stream()
             .anyMatch(
                 token -> token.names(token.text()) && SequenceCalls.isFunction(token.text()))) {
@@ -97,7 +109,7 @@ final class RefreshRights {
   void checkCanCall(String function, List<Expr> arguments) {
     parameters.checkCanCall(function, arguments);
     if (ofOwner.appliesPolicies() && IDENTIFYING.matcher(function).matches()) {
-      for (Authority author : authors) {
+      for (Authority author : readers) {
         if (author.has(Privilege.SELECT, view, Authority.ANY_COLUMN)) {
           throw new SqlException(
               SqlState.INSUFFICIENT_PRIVILEGE,

@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,9 @@ import org.geoquilt.sql.planner.VirtualTable;
 
 /** The system tables and catalog functions of one statement, which show what its role may see. */
 final class StatementCatalog {
+  /** The tables of the schema system that a role needs in order to use its own grants. */
+  private static final Set<String> OPEN_TO_ALL = Set.of("loads", "snapshot");
+
 
   private final StatementContext context;
   private final GatewayServices services;
@@ -47,8 +51,9 @@ final class StatementCatalog {
     Optional<VirtualTable> table =
         database().view(schema, name).filter(_ -> !AddedSystems.hides(name));
     boolean isPrivileged = RefreshRights.PRIVILEGED.contains(schema + "." + name);
+    boolean needsReader = schema.equals("system") && !OPEN_TO_ALL.contains(name);
     return schema.equals("system") || isPrivileged
-        ? table.map(found -> guarded(found, schema.equals("system"), isPrivileged))
+        ? table.map(found -> guarded(found, needsReader, isPrivileged))
         : table;
   }
 
@@ -61,6 +66,7 @@ final class StatementCatalog {
             context.rights().require(access.holding(Role.ADMINISTRATOR));
           } else if (needsReader) {
             context.rights().require(access.holding(Role.READER));
+            access.holding(Role.READER).accept(context.catalogAuthority());
           }
           return table.rows().get();
         });

@@ -449,6 +449,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
 
   @Override
   public void close() {
+    queries.endStatement();
     initPlans.close();
     if (transaction.hasChanges()) {
       transaction.rights().add(rights);

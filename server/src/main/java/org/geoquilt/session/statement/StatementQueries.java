@@ -50,6 +50,7 @@ public final class StatementQueries {
   private final SignalFunctions signals;
   private final ConfigFunctions config;
   private final Consumer<Notice> notices;
+  private final PlanningWatch planningWatch;
 
   /** Whether it only shows a plan, so that planning must run no query. */
   private final boolean explaining;
@@ -85,6 +86,7 @@ public final class StatementQueries {
     this.signals = signals;
     this.config = config;
     this.cancellation = cancellation;
+    this.planningWatch = new PlanningWatch(transaction.access(), cancellation);
     this.declaring = statement instanceof Statement.Declare;
     this.explaining = statement instanceof Statement.Explain explain && !explain.analyze();
     this.copying = StatementKinds.storesQuery(statement);
@@ -180,7 +182,13 @@ public final class StatementQueries {
       signals.callbacks().requireNone(plan);
     }
     repeatable &= Determinism.isRepeatable(plan);
+    planningWatch.add(context.rights());
     return watched(services.driver().start(request(plan)));
+  }
+
+  /** The queries that outlive the statement go on watching its rights themselves. */
+  void endStatement() {
+    planningWatch.close();
   }
 
   /** The work has a budget like that of a query, and is stopped if another user needs it. */

@@ -1,5 +1,9 @@
 package org.geoquilt.session.system;
 
+import org.geoquilt.catalog.VisibleSummaries;
+import org.geoquilt.geometry.GeometrySummary;
+import org.geoquilt.geometry.Box;
+import java.util.Optional;
 import java.util.List;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Protection;
@@ -36,30 +40,24 @@ record EstimatedExtents(SystemCatalog database) {
             Type.BOX2D,
             keys.size(),
             database.namespace().tables().stream()
-                .filter(this::mayShow)
-                .map(EstimatedExtents::row));
+                .flatMap(table -> extentOf(table).map(box -> row(table, box)).stream()));
   }
 
-  /** The box also holds the rows that were deleted or moved, of which only the owner may learn. */
-  private boolean mayShow(Table table) {
-    Authority reader = database.authority();
-    return Scan.placing(table.columns()) >= 0
-        && table.rows() > 0
-        && !table.geometry().extent().isEmpty()
-        && reader.canReadAll(table, database.namespace().schemaOf(table))
-        && database.isReadableNow(table)
-        && !table.protection().has(Protection.Option.AUDIT_READS)
-        && (reader.owns(table) || hasOnlyLiveRows(table));
+  private Optional<Box> extentOf(Table table) {
+    return new VisibleSummaries(database.authority(), database.namespace())
+        .geometryOf(table)
+        .map(GeometrySummary::extent)
+        .filter(
+            extent ->
+                Scan.placing(table.columns()) >= 0
+                    && table.rows() > 0
+                    && !extent.isEmpty()
+                    && database.isReadableNow(table)
+                    && !table.protection().has(Protection.Option.AUDIT_READS));
   }
 
-  private static boolean hasOnlyLiveRows(Table table) {
-    return table.deletions() == 0
-        && table.committed().everAdded() == table.committed().count()
-        && table.geometry().points() + table.geometry().shapes() <= table.rows();
-  }
-
-  private static Object[] row(Table table) {
+  private static Object[] row(Table table, Box extent) {
     String column = table.columns().get(Column.tiledAmong(table.columns())).name();
-    return SystemView.row(Oids.shown(table.oid()), column, table.geometry().extent());
+    return SystemView.row(Oids.shown(table.oid()), column, extent);
   }
 }

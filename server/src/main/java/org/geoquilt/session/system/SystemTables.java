@@ -161,13 +161,18 @@ public record SystemTables(
       Authority authority = reader.get();
       boolean readsAll = Disclosure.canSeeLayout(authority, pin::snapshot);
       return services.loader().list().stream()
+          .filter(load -> authority.holds(Role.READER) || isOwn(authority, load))
           .map(load -> load(load, names, readsAll || isOpenTo(authority, load, namespace)));
     }
   }
 
+  private boolean isOwn(Authority reader, LoadRecord load) {
+    return access.name().equals(load.user()) && reader.equals(access.authority());
+  }
+
   /** A load's count tells of hidden rows, and its digest lets a reader try guesses at them. */
   private boolean isOpenTo(Authority reader, LoadRecord load, Namespace namespace) {
-    return (access.name().equals(load.user()) && reader.equals(access.authority()))
+    return isOwn(reader, load)
         || (!load.tables().isEmpty()
             && load.tables().stream()
                 .allMatch(
