@@ -25,6 +25,15 @@ public record SqlClient(Connection connection) implements AutoCloseable {
 
   /** The rows of the first result, if it has any. */
   public List<String> run(String sql) throws SQLException {
+    return run(sql, false);
+  }
+
+  /** The same, followed by the statement's notices. */
+  public List<String> runWithNotices(String sql) throws SQLException {
+    return run(sql, true);
+  }
+
+  private List<String> run(String sql, boolean withNotices) throws SQLException {
     List<String> lines = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
       ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
@@ -34,6 +43,9 @@ public record SqlClient(Connection connection) implements AutoCloseable {
           line.add(rows.getString(column) == null ? "" : rows.getString(column));
         }
         lines.add(line.toString());
+      }
+      if (withNotices && statement.getWarnings() != null) {
+        statement.getWarnings().forEach(notice -> lines.add(notice.getMessage()));
       }
     }
     return lines;
