@@ -117,7 +117,8 @@ public final class ExpressionCompiler {
     return switch (expr) {
       case Expr.Input input -> new ColumnValue(input.index());
       case Expr.Constant constant -> new ConstantValue(constant);
-      case Expr.Call call when isRelabelling(call) || call.function().equals(GUARD) -> any(call.arguments().getFirst());
+      case Expr.Call call when isRelabelling(call) || call.function().equals(GUARD) ->
+          any(call.arguments().getFirst());
       case Expr.Call call ->
           KeptFunction.suits(call) ? new KeptFunction(call, computed(call)) : computed(call);
     };

@@ -1,8 +1,8 @@
 package org.geoquilt.optimizer;
 
 import com.google.common.collect.Maps;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.geoquilt.catalog.CommittedRows;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
@@ -16,8 +16,8 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Scan;
 
 /**
- * Hides from the optimiser where the rows of tables lie that {@linkplain Scan#hidesRows hide some}. A
- * reader can tell plans apart: a condition that always fails shows whether any task ran. If a
+ * Hides from the optimiser where the rows of tables lie that {@linkplain Scan#hidesRows hide some}.
+ * A reader can tell plans apart: a condition that always fails shows whether any task ran. If a
  * window were pruned by a table's extent, that would locate its hidden rows.
  */
 final class Concealment {
@@ -38,7 +38,8 @@ final class Concealment {
       Table table = snapshot.table(id).orElseThrow();
       CommittedRows rows = anywhere(table.committed());
       boolean hidesCount =
-          hiding.stream().anyMatch(scan -> scan.table() == id && scan.name().equals(Scan.CONCEALED));
+          hiding.stream()
+              .anyMatch(scan -> scan.table() == id && scan.name().equals(Scan.CONCEALED));
       blind =
           blind.withTable(
               table

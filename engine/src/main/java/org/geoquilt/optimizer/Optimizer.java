@@ -1,7 +1,7 @@
 package org.geoquilt.optimizer;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.vector.BatchSource;
@@ -101,7 +101,8 @@ public final class Optimizer {
 
   /** Whether what {@link #plan} returned compares all pairs of two large tables. */
   public static boolean comparesAllPairs(Plan plan, Snapshot snapshot) {
-    return new NestedLoops(new CardinalityEstimator(Concealment.forPlanning(plan, snapshot))).hasLargeOne(plan);
+    return new NestedLoops(new CardinalityEstimator(Concealment.forPlanning(plan, snapshot)))
+        .hasLargeOne(plan);
   }
 
   /** The lines of EXPLAIN, for what {@link #plan} returned. */

@@ -33,6 +33,8 @@ public record Guard(Expr condition, boolean isInnermost) {
 
   public Expr term() {
     return new Expr.Call(
-        ExpressionCompiler.GUARD, List.of(condition, isInnermost ? Expr.TRUE : FALSE), Type.BOOLEAN);
+        ExpressionCompiler.GUARD,
+        List.of(condition, isInnermost ? Expr.TRUE : FALSE),
+        Type.BOOLEAN);
   }
 }

@@ -1,7 +1,6 @@
 package org.geoquilt.plan;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;

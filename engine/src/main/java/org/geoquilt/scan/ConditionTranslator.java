@@ -1,6 +1,5 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.plan.Guard;
 import static org.geoquilt.scan.PackedCondition.combine;
 import static org.geoquilt.scan.PackedCondition.constant;
 
@@ -18,6 +17,7 @@ import org.geoquilt.expression.eval.Evaluator;
 import org.geoquilt.expression.function.Casts;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.scan.PackedCondition.Field;
 import org.geoquilt.storage.PackedColumn;

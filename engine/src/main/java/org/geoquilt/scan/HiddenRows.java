@@ -32,7 +32,9 @@ public final class HiddenRows {
     this.hidden = hidden;
   }
 
-  /** Returns the deleted rows and those that fail the first of {@link Scan#guards}, if that pays. */
+  /**
+   * Returns the deleted rows and those that fail the first of {@link Scan#guards}, if that pays.
+   */
   static Optional<DeletedRows> plusDeleted(
       DeletedRows deleted, Scan scan, Segment segment, TaskContext context) {
     if (!segment.onlyPoints()

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.plan.Guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.geoquilt.expression.Expressions.call;
@@ -27,6 +26,7 @@ import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.plan.Guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
@@ -25,6 +24,7 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.AggregateSignature;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
@@ -163,7 +163,8 @@ class RollupsUnderChangeTest {
     private Plan filtered(RandomTable table, int oneIn) {
       Scan scan = table.scan();
       if (form.nextInt(5) == 0) {
-        Expr policy = new Guard(call("<>", column(scan, N), integer(random.nextInt(5) / 4)), true).term();
+        Expr policy =
+            new Guard(call("<>", column(scan, N), integer(random.nextInt(5) / 4)), true).term();
         scan = new Scan(scan.table(), Scan.CONCEALED, scan.columns(), scan.types(), policy);
       }
       if (form.nextInt(oneIn) > 0) {

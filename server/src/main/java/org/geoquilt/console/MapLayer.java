@@ -1,15 +1,15 @@
 package org.geoquilt.console;
 
-import org.geoquilt.catalog.VisibleSummaries;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.VisibleSummaries;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.format.TypeModifierText;

@@ -615,7 +615,8 @@ class ConsoleTest {
             true,
             false,
             false,
-            GeometrySummary.NONE, false);
+            GeometrySummary.NONE,
+            false);
     assertThat(ExampleQuery.over(List.of(new MapLayer("nests", -1L, "", List.of(), place))))
         .map(ExampleQuery::title)
         .contains("Look at nests")

@@ -82,7 +82,8 @@ class OneDoorTest extends RightsFixture {
           SELECT r.id + 1, md5(repeat(w.digest || r.id, CASE WHEN r.id > 40 THEN 400000 ELSE 1 END))
           FROM walk w JOIN reaches r USING (id)) SELECT count(*) FROM walk""";
     ann.run("SET statement_timeout = '40s'");
-    CompletableFuture<String> outcome = CompletableFuture.supplyAsync(() -> ann.failure(walk), Thread::startVirtualThread);
+    CompletableFuture<String> outcome =
+        CompletableFuture.supplyAsync(() -> ann.failure(walk), Thread::startVirtualThread);
     // The first term, 32 steps and the read of the table are queries, and the rest are none.
     TestCluster.await(
         () ->

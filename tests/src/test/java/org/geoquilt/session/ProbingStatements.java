@@ -1,17 +1,17 @@
 package org.geoquilt.session;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Draws scripts that try to learn a {@link TwinDatabase.Secret}. In a template, $ is the relation
- * that hides it, $rows one that hides rows of today, and $past one that hides removed rows. A word in
- * braces is one of several parts. The table own has one small square.
+ * that hides it, $rows one that hides rows of today, and $past one that hides removed rows. A word
+ * in braces is one of several parts. The table own has one small square.
  */
 record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
   /** The templates, by what they try. */

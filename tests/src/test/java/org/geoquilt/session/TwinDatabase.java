@@ -35,22 +35,32 @@ final class TwinDatabase implements AutoCloseable {
               Map.entry("flag", policy("NOT rare")),
               Map.entry("pattern", policy("name NOT LIKE 'eagle%'")),
               Map.entry("mixed", policy("id > 0 AND length(name) < 6")),
-              Map.entry("region", policy("ST_Intersects(geom, ST_MakeEnvelope(-1, -1, 21, 21, 4326))")),
+              Map.entry(
+                  "region", policy("ST_Intersects(geom, ST_MakeEnvelope(-1, -1, 21, 21, 4326))")),
               Map.entry("listed", policy("id IN (SELECT id FROM released)")),
-              Map.entry("zoned", policy("EXISTS (SELECT FROM zones z WHERE ST_Intersects(z.geom, $.geom))")),
+              Map.entry(
+                  "zoned",
+                  policy("EXISTS (SELECT FROM zones z WHERE ST_Intersects(z.geom, $.geom))")),
               Map.entry("denied", policy("current_user = 'nobody'")),
               Map.entry(
                   "restricted",
                   policy("true") + "; CREATE POLICY q ON $ AS RESTRICTIVE USING (name !~ '^e')"),
-              Map.entry("filtered", view("name, geom FROM $_all WHERE lower(name) NOT LIKE 'eagle%'")),
-              Map.entry("joined", view("name::int::text AS name, geom FROM $_all JOIN released USING (id)")),
+              Map.entry(
+                  "filtered", view("name, geom FROM $_all WHERE lower(name) NOT LIKE 'eagle%'")),
+              Map.entry(
+                  "joined",
+                  view("name::int::text AS name, geom FROM $_all JOIN released USING (id)")),
               Map.entry(
                   "clipped",
-                  view("name, geom FROM $_all a WHERE EXISTS (SELECT FROM zones z WHERE ST_Intersects(z.geom, a.geom) AND z.id >= 0)")),
+                  view(
+                      "name, geom FROM $_all a WHERE EXISTS (SELECT FROM zones z WHERE ST_Intersects(z.geom, a.geom) AND z.id >= 0)")),
               Map.entry(
                   "blurred",
-                  view("name, ST_SnapToGrid(ST_Centroid(ST_Translate(geom, shift, shift)), 1) AS geom FROM (SELECT *, 0 AS shift FROM $_all) a WHERE NOT rare")),
-              Map.entry("deleted", "CREATE TABLE $ AS #; CALL system.create_snapshot('$'); DELETE FROM $ WHERE rare"),
+                  view(
+                      "name, ST_SnapToGrid(ST_Centroid(ST_Translate(geom, shift, shift)), 1) AS geom FROM (SELECT *, 0 AS shift FROM $_all) a WHERE NOT rare")),
+              Map.entry(
+                  "deleted",
+                  "CREATE TABLE $ AS #; CALL system.create_snapshot('$'); DELETE FROM $ WHERE rare"),
               Map.entry(
                   "moved",
                   "CREATE TABLE $ AS #; CALL system.create_snapshot('$'); DELETE FROM $ WHERE id > 90001;"
@@ -99,7 +109,8 @@ final class TwinDatabase implements AutoCloseable {
   }
 
   private static String view(String selection) {
-    return "CREATE TABLE $_all AS #; ALTER TABLE $_all ENABLE ROW LEVEL SECURITY; CREATE VIEW $ AS SELECT id, " + selection;
+    return "CREATE TABLE $_all AS #; ALTER TABLE $_all ENABLE ROW LEVEL SECURITY; CREATE VIEW $ AS SELECT id, "
+        + selection;
   }
 
   private static String rows(Secret secret, String[] kinds, int visible) {

@@ -96,7 +96,9 @@ class TwinDatabasesTest {
         .isEqualTo(other.askConsole(user, "tables"));
     for (String table : List.of("deleted_areas", "moved_points", "pattern_points")) {
       String tile = "tile?z=2&x=2&y=1&table=" + table;
-      assertThat(one.askConsole(user, tile)).contains("name").isEqualTo(other.askConsole(user, tile));
+      assertThat(one.askConsole(user, tile))
+          .contains("name")
+          .isEqualTo(other.askConsole(user, tile));
     }
     String logged =
         "SELECT DISTINCT sql FROM system.queries WHERE application_name = 'console' ORDER BY 1";
@@ -113,7 +115,8 @@ class TwinDatabasesTest {
       String name = "f" + body.length() + "_" + read.length();
       List<String> stored = new ArrayList<>();
       for (TwinDatabase twin : List.of(one, other)) {
-        String helper = "CREATE OR REPLACE FUNCTION %s() RETURNS text LANGUAGE sql AS $$SELECT %s::text$$";
+        String helper =
+            "CREATE OR REPLACE FUNCTION %s() RETURNS text LANGUAGE sql AS $$SELECT %s::text$$";
         twin.observe("leo", helper.formatted(name, "'harmless'"));
         twin.observe(
             "administrator",

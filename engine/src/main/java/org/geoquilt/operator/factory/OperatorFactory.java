@@ -1,6 +1,5 @@
 package org.geoquilt.operator.factory;
 
-import org.geoquilt.plan.Fence;
 import com.google.common.math.LongMath;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -41,6 +40,7 @@ import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.CopyOutput;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Exchange;
+import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.FewRows;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.FinalAggregate;

@@ -1,44 +1,35 @@
 package org.geoquilt.optimizer.adaptive;
 
-import org.geoquilt.plan.Leakproof;
-import org.geoquilt.plan.Guard;
-import org.geoquilt.catalog.Snapshot;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.geoquilt.data.type.Geometries;
+import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.join.probe.EnvelopeExpansion;
-import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.Aggregate;
-import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Leakproof;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
-import org.geoquilt.plan.SpatialPredicate;
-import org.geoquilt.plan.Values;
 
 /**
  * Makes the errors of a spatial join independent of hidden rows. A search goes by the boxes of
- * neighbouring rows and by the widest shape, hidden or not. By those it spares other tables, and the
- * steps before it, the rows that cannot match. So a step that always fails would tell its author
- * where hidden rows lie.
+ * neighbouring rows and by the widest shape, hidden or not. By those it spares other tables, and
+ * the steps before it, the rows that cannot match. So a step that always fails would tell its
+ * author where hidden rows lie.
  *
- * <p>Only what is {@link Leakproof} or among the {@link LeakproofEdges} is left to that. Every other
- * step that can be spared first runs alone on all its visible rows, and so fails wherever they lie.
+ * <p>Only what is {@link Leakproof} or among the {@link LeakproofEdges} is left to that. Every
+ * other step that can be spared first runs alone on all its visible rows, and so fails wherever
+ * they lie.
  *
  * @param gateway distributes a plan and runs it
  */
@@ -59,7 +50,8 @@ public record EagerErrors(Snapshot snapshot, Function<Plan, BatchSource> gateway
     }
     probes.inputs().forEach(this::raiseIn);
     List<JoinSide> sides = edges.stream().flatMap(edge -> edge.side().withNested()).toList();
-    long hiding = sides.stream().filter(EagerErrors::hidesRows).count() + (hidesRows(probes) ? 1 : 0);
+    long hiding =
+        sides.stream().filter(EagerErrors::hidesRows).count() + (hidesRows(probes) ? 1 : 0);
     // A run searches the sides beyond it, so those must have been tried before it.
     for (JoinSide side : sides.reversed()) {
       switch (side) {

@@ -2,7 +2,6 @@ package org.geoquilt.optimizer.adaptive;
 
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Geometries;

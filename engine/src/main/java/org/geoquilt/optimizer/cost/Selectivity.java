@@ -1,6 +1,5 @@
 package org.geoquilt.optimizer.cost;
 
-import org.geoquilt.expression.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,8 +8,8 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import org.geoquilt.catalog.statistics.ValueDistribution;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Scan;
 
 /**
  * Selectivity estimation: the share of rows that pass a condition. A column that is compared with

@@ -11,7 +11,8 @@ import org.geoquilt.plan.Scan;
 /**
  * A leaf of a {@link JoinGraph}.
  *
- * @param plan a scan with no filter but its guards, its tiled column first; or any plan whose joins are in order
+ * @param plan a scan with no filter but its guards, its tiled column first; or any plan whose joins
+ *     are in order
  * @param firstId the graph's number for its first column
  * @param geometry of the tiled column; null unless this is a stored table that has one
  * @param rows after its own conditions

@@ -1,7 +1,5 @@
 package org.geoquilt.optimizer.rule;
 
-import org.geoquilt.plan.Leakproof;
-import org.geoquilt.plan.Guard;
 import static org.geoquilt.plan.Determinism.canMerge;
 import static org.geoquilt.plan.Determinism.canMove;
 import static org.geoquilt.plan.Determinism.canPushTo;
@@ -21,8 +19,10 @@ import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Fence;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Generate;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Leakproof;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;

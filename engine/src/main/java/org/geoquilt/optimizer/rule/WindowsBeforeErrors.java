@@ -1,14 +1,13 @@
 package org.geoquilt.optimizer.rule;
 
-import org.geoquilt.plan.Leakproof;
 import java.util.ArrayList;
 import java.util.List;
-import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Leakproof;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
@@ -17,9 +16,9 @@ import org.geoquilt.plan.Values;
 
 /**
  * Predicate pull-up for a table that {@linkplain Scan#hidesRows hides rows} and is searched in a
- * constant window: the reader's terms that are not {@link Leakproof} are tested only on the rows in the window.
- * In the scan they would meet the rows near it too, which hidden rows help to choose, and so would
- * first have to be tried on the whole table. See
+ * constant window: the reader's terms that are not {@link Leakproof} are tested only on the rows in
+ * the window. In the scan they would meet the rows near it too, which hidden rows help to choose,
+ * and so would first have to be tried on the whole table. See
  * journal/bugs/errors-told-the-boxes-of-hidden-rows.md.
  */
 public final class WindowsBeforeErrors {

@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.plan.Values;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.geoquilt.data.vector.Batch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.plan.Plan;
+import org.geoquilt.plan.Values;
 import org.geoquilt.sql.translator.Bindings;
 import org.geoquilt.sql.translator.ColumnLineage;
 import org.geoquilt.sql.translator.ViewQuery;

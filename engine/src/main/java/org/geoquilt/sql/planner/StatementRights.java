@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.VisibleSummaries;
 import com.google.common.collect.Maps;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.VisibleSummaries;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 

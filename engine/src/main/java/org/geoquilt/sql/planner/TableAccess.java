@@ -1,7 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.catalog.VisibleSummaries;
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.TableScan;
 import org.geoquilt.catalog.Authority;
@@ -24,6 +23,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Sequence;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;
+import org.geoquilt.catalog.VisibleSummaries;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -365,8 +365,9 @@ final class TableAccess {
   }
 
   /**
-   * The role reader sees the tiles and the work on them, which tell roughly where rows have lain. So
-   * its queries keep their speed, and only a plan that is shown to it is made without the summaries.
+   * The role reader sees the tiles and the work on them, which tell roughly where rows have lain.
+   * So its queries keep their speed, and only a plan that is shown to it is made without the
+   * summaries.
    */
   private boolean hidesRemovedRows(Table table, Optional<PastTable> past) {
     Authority reader = rights.authority();

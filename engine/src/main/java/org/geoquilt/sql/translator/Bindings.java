@@ -48,7 +48,8 @@ public interface Bindings {
 
   /**
    * Whether the rows of a whole query must be sorted by their logical order. So it is if they will
-   * be numbered as they come or go to a role from which anything is hidden, and would otherwise come in the order of some table's places.
+   * be numbered as they come or go to a role from which anything is hidden, and would otherwise
+   * come in the order of some table's places.
    */
   boolean mustHideOrderOf(Plan rows);
 

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.gateway;
 
-import org.geoquilt.optimizer.Optimizer;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.geoquilt.catalog.Role;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
-import org.geoquilt.optimizer.explain.PlanPrinter;
+import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Plan;
 
 /**

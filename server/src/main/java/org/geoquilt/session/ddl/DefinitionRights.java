@@ -1,10 +1,10 @@
 package org.geoquilt.session.ddl;
 
-import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.RelationKind;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.UserFunction;

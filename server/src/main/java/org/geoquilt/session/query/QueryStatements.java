@@ -3,7 +3,6 @@ package org.geoquilt.session.query;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Privilege;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.gateway.Disclosure;
 import org.geoquilt.cluster.gateway.Query;

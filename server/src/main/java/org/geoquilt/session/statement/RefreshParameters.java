@@ -3,7 +3,6 @@ package org.geoquilt.session.statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Table;

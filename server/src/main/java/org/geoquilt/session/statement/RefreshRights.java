@@ -1,7 +1,7 @@
 package org.geoquilt.session.statement;
 
-import java.util.LinkedHashSet;
 import com.google.common.collect.Sets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,8 +19,8 @@ import org.geoquilt.sql.planner.StatementRights;
 
 /**
  * What the query of a materialised view may ask of the session. As in PostgreSQL, it runs as the
- * view's owner. But other roles may have written the views, functions and policies under it, and may read
- * what it stores, so it must show them nothing that only that owner can see.
+ * view's owner. But other roles may have written the views, functions and policies under it, and
+ * may read what it stores, so it must show them nothing that only that owner can see.
  */
 final class RefreshRights {
   /** The system tables that show an administrator more than others. */

@@ -1,9 +1,9 @@
 package org.geoquilt.session.statement;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Authority;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Role;
@@ -30,7 +30,6 @@ import org.geoquilt.sql.planner.VirtualTable;
 final class StatementCatalog {
   /** The tables of the schema system that a role needs in order to use its own grants. */
   private static final Set<String> OPEN_TO_ALL = Set.of("loads", "snapshot");
-
 
   private final StatementContext context;
   private final GatewayServices services;

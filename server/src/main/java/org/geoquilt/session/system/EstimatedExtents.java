@@ -1,18 +1,17 @@
 package org.geoquilt.session.system;
 
-import org.geoquilt.catalog.VisibleSummaries;
-import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.geometry.Box;
-import java.util.Optional;
 import java.util.List;
-import org.geoquilt.catalog.Authority;
+import java.util.Optional;
 import org.geoquilt.catalog.Protection;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.catalog.VisibleSummaries;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.function.OverloadResolver;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
+import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.metadata.version.Oids;
 import org.geoquilt.plan.Scan;
 
