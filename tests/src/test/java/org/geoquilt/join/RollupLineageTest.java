@@ -43,6 +43,28 @@ class RollupLineageTest {
     }
   }
 
+  /** The bound rules out the whole of the first load, whose shapes a rollup has all the same. */
+  @Test
+  void testRollupsHaveTheShapesThatABoundOfIdsRulesOut() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1);
+        SqlClient sql = new SqlClient(cluster.connect())) {
+      String squares =
+          "SELECT i AS id, ST_Expand(ST_Point(i %% 200, i / 200 %% 200), 0.4) AS geom FROM generate_series(%d, %d) i";
+      sql.run(
+          "CREATE TABLE seen AS SELECT ST_Point(i % 200, i / 200) AS geom FROM generate_series(0, 39999) i");
+      sql.run("CREATE TABLE areas AS " + squares.formatted(0, 39_999));
+      String last = sql.run("SELECT max(ctid) FROM areas").getFirst();
+      sql.run("INSERT INTO areas " + squares.formatted(40_000, 41_999));
+      String query =
+          "SELECT count(*) FROM seen s JOIN areas a ON ST_Intersects(s.geom, a.geom) WHERE a.ctid > "
+              + last;
+      for (int run = 0; run < 150; run++) {
+        assertThat(sql.run(query)).containsExactly("2000");
+      }
+      assertThat(sql.run("EXPLAIN ANALYZE " + query)).anyMatch(line -> line.contains("rollup: "));
+    }
+  }
+
   private static void assertSumsWith(int weight, SqlClient sql) throws SQLException {
     for (int run = 0; run < 8; run++) {
       assertThat(sql.run(JOIN + run)).containsExactly(String.valueOf(weight * POINTS));

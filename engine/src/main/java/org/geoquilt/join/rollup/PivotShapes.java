@@ -12,6 +12,7 @@ import org.geoquilt.scan.LiveRows;
 import org.geoquilt.scan.SegmentIndex;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.TableSegments.Split;
 
 /**
  * The shapes of a pivot as one task sees them, by their {@link ShapeNumbers}. Without a pivot there
@@ -47,7 +48,7 @@ final class PivotShapes {
     this.plan = plan;
     this.indexes = indexes;
     this.task = task;
-    segments = indexes.stream().map(index -> index.scan().segment).toList();
+    segments = segmentsOf(plan, indexes, task);
     numbered =
         plan.pivot == RollupPlan.NONE
             ? ShapeNumbers.NONE
@@ -60,6 +61,24 @@ final class PivotShapes {
     for (int index = indexes.size() - 1; index >= 0; index--) {
       addWanted(index);
     }
+  }
+
+  /**
+   * Returns those of the indexes, in their order, and then any that the query's filter has ruled
+   * out whole. Cells are made without that filter, so they have the shapes of those too.
+   */
+  private static List<Segment> segmentsOf(
+      RollupPlan plan, List<SideIndex> indexes, JoinContext task) {
+    List<Segment> segments = new ArrayList<>();
+    indexes.forEach(index -> segments.add(index.scan().segment));
+    if (plan.pivot != RollupPlan.NONE) {
+      for (Split split : task.tableOf(plan.cellRows.edges().get(plan.pivot)).view.rows()) {
+        if (split.segment().rows() > 0 && !segments.contains(split.segment())) {
+          segments.add(split.segment());
+        }
+      }
+    }
+    return segments;
   }
 
   private void addWanted(int index) {
