@@ -167,9 +167,9 @@ final class KnownDifferences {
                 .and(r -> r.ours().state() == null),
             "PostGIS drops the parts of a collection if all are empty, in some functions only."),
         entry(
-            "<#> distancespheroid",
-            r -> r.ours().text().equals("NULL") && r.postgis().text().matches("-1|3.40\\d+e.38"),
-            "PostGIS gives -1 or the greatest float for the distance to an empty shape."),
+            "distancespheroid",
+            r -> r.ours().text().equals("NULL") && r.postgis().text().equals("-1"),
+            "PostGIS gives -1 for the distance to an empty shape."),
         entry(
             "addpoint setpoint linelocatepoint",
             given(shape -> shape instanceof Point && shape.isEmpty()),
@@ -185,10 +185,6 @@ final class KnownDifferences {
                     && SweepResult.shapes(r.ours()).stream()
                         .anyMatch(shape -> Dimensions.of(shape) == Dimensions.XYM),
             "PostGIS takes LINESTRINGM and its like for other types."),
-        entry(
-            "length perimeter",
-            given(ShapeTraits::isCollection).and(r -> r.call().isOnGeography()),
-            "In a collection, PostGIS counts both lines and rings, but on geography only."),
         entry(
             "covers coveredby",
             r ->

@@ -104,3 +104,7 @@ SELECT has_column_privilege('a', 0::int2, 'select')
   -- (has_column_privilege bool) [null]
 SELECT m, round(ST_Area(h)::numeric), ST_NRings(h), ST_NPoints(h) FROM (SELECT m, ST_ConcaveHull(ST_Collect(ST_Point(i * i * m % 1009, i * i * i * 91 % 997 + i / 100.0)), 0.15, true) h FROM generate_series(1, 90) i, generate_series(37, 41) m GROUP BY m) s ORDER BY m
   -- (m int4, round numeric, st_nrings int4, st_npoints int4) [37|330275|1|84, 38|387924|5|83, 39|399222|4|83, 40|347465|1|82, 41|412531|2|77]
+SELECT 'POLYGON EMPTY'::geometry <#> 'POINT(0 0)'::geometry > 1e38 AS far
+  -- (far bool) [t]
+SELECT round(ST_Length(g)) AS length, round(ST_Perimeter(g)) AS perimeter FROM (VALUES ('GEOMETRYCOLLECTION(LINESTRING(0 0, 1 0), POLYGON((0 0, 1 0, 0 1, 0 0)))'::geography)) t (g)
+  -- (length float8, perimeter float8) [490113|490113]

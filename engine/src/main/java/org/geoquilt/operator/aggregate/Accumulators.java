@@ -43,7 +43,9 @@ public final class Accumulators {
     }
     Function<Batch, Object> collected = CollectedResults.of(call);
     if (collected != null) {
-      return new CollectingAccumulator(call, types, unordered, collected, checkpoint);
+      // A union's last digits show the order of its rows, which must not depend on the plan.
+      boolean sorts = unordered || call.function().equals("st_union");
+      return new CollectingAccumulator(call, types, sorts, collected, checkpoint);
     }
     if (types.isEmpty() || call.function().equals(AggregateCall.WEIGHTED_COUNT)) {
       return new CountAccumulator(!types.isEmpty());

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.aggregate;
 
+import static org.geoquilt.expression.function.spatial.algorithm.ExactTotal.roundingError;
+
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -173,12 +175,6 @@ final class FloatSum implements Accumulator {
     } else if (Double.isFinite(a) && Double.isFinite(b)) {
       carries.add(group, new BigDecimal(a).multiply(new BigDecimal(b)));
     }
-  }
-
-  /** Exactly {@code a + b - sum}, where the sum is their rounded one; NaN if that overflowed. */
-  private static double roundingError(double a, double b, double sum) {
-    double partOfB = sum - a;
-    return (a - (sum - partOfB)) + (b - partOfB);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.ir.Expr;
+import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.IncrementalHull;
 import org.geoquilt.plan.AggregateCall;
 import org.locationtech.jts.geom.Coordinate;
@@ -28,7 +29,8 @@ import org.locationtech.jts.geom.Geometry;
  * result is a shape with the same hull, and a group's state is that hull's vertices.
  *
  * <p>The hull of two places is a line that starts at the first, so a group that has no third also
- * keeps its first row. Shapes that are empty, not finite, or have Z or M are collected as they are.
+ * keeps its first row. Shapes that are empty, not finite, or have Z, M or a hole outside their box
+ * are collected as they are.
  */
 final class HullAccumulator implements Accumulator {
   private final AggregateCall call;
@@ -102,10 +104,11 @@ final class HullAccumulator implements Accumulator {
     for (int row = 0; row < groups.length; row++) {
       if (shapes.get(row) instanceof Geometry shape) {
         Coordinate[] vertices = shape.getCoordinates();
+        Box box = Box.of(shape);
         boolean isPlain =
             vertices.length > 0
                 && Dimensions.of(shape) == Dimensions.XY
-                && Stream.of(vertices).allMatch(Coordinate::isValid);
+                && Stream.of(vertices).allMatch(at -> at.isValid() && box.contains(at.x, at.y));
         for (int i = 0; isPlain && i < vertices.length; i++) {
           hulls.add(groups[row], vertices[i].x, vertices[i].y, shape.getSRID());
         }

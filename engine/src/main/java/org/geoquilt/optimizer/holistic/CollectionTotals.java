@@ -7,16 +7,21 @@ import java.util.Map;
 import java.util.Set;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
+import org.geoquilt.expression.function.spatial.algorithm.ExactTotal;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
+import org.geoquilt.optimizer.rule.ColumnPruning;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
+import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 
 /**
- * Where a collection is read only for its centroid or for measures that add up, has the grouping
- * keep sums over the shapes in its place. They are exact, and so may differ from PostGIS's in the
- * last digit.
+ * Where a collection is read only for measures that add up, or for the centroid of its points, has
+ * the grouping keep sums over the shapes in its place. Those functions add up the members of a
+ * large collection exactly, as {@code sum} does, so no digit changes. They add those of a small one
+ * in their order, so a first pass finds the small groups, which keep their collections.
  */
 final class CollectionTotals {
   private static final Set<String> ADDITIVE =
@@ -24,12 +29,12 @@ final class CollectionTotals {
 
   private final Rows rows;
   private final List<AggregateCall> calls;
-  private final int keyCount;
+  private final List<Integer> keys;
 
   private CollectionTotals(Aggregate grouping) {
     rows = new Rows(grouping.input());
     calls = new ArrayList<>(grouping.calls());
-    keyCount = grouping.keys().size();
+    keys = grouping.keys();
   }
 
   static AggregateUses rewrite(AggregateUses uses, CardinalityEstimator estimates) {
@@ -39,14 +44,13 @@ final class CollectionTotals {
     for (int i = 0; i < grouping.calls().size(); i++) {
       AggregateCall call = grouping.calls().get(i);
       Expr collection = uses.result(i);
-      List<Expr> readers =
-          call.function().equals("st_collect") && !call.distinct()
-              ? uses.readersOf(i, use -> addsUp(use, collection))
-              : List.of();
-      if (!readers.isEmpty()) {
+      if (call.function().equals("st_collect") && !call.distinct()) {
         boolean arePoints =
             ColumnFacts.arePoints(grouping.input(), call.arguments().getFirst(), estimates);
-        totals.replace(i, readers, arePoints ? 0 : 2, replacements);
+        List<Expr> readers = uses.readersOf(i, use -> addsUp(use, collection, arePoints));
+        if (!readers.isEmpty()) {
+          totals.replace(i, readers, replacements);
+        }
       }
     }
     return new AggregateUses(
@@ -57,63 +61,64 @@ final class CollectionTotals {
             .toList());
   }
 
-  private static boolean addsUp(Expr use, Expr collection) {
+  private static boolean addsUp(Expr use, Expr collection, boolean arePoints) {
     return use instanceof Expr.Call(String function, List<Expr> arguments, _)
         && arguments.equals(List.of(collection))
-        && (ADDITIVE.contains(function) || function.equals("st_centroid"));
+        && (ADDITIVE.contains(function) || (arePoints && function.equals("st_centroid")));
   }
 
-  private void replace(
-      int position, List<Expr> readers, int dimension, Map<Expr, Expr> replacements) {
+  private void replace(int position, List<Expr> readers, Map<Expr, Expr> replacements) {
     AggregateCall call = calls.get(position);
     Expr given = rows.at(call.arguments().getFirst());
     // The filter also guards what is computed from the shape.
     Expr shape =
         call.filter() < 0 ? given : rows.at(rows.add("case", rows.at(call.filter()), given));
     int srid = rows.add("st_srid", shape);
-    calls.set(position, rows.call("min", srid, -1));
-    Expr least = new Expr.Input(keyCount + position, Type.INTEGER);
-    // As the collection would be, this is NULL without a shape, and fails if the SRIDs are mixed.
-    Expr standIn = call("st_collect", origin(least), origin(total("max", rows.at(srid))));
+    int member = rows.add(shape);
+    int isSmall = rows.join(JoinKind.LEFT, keys, smallGroups(member));
+    calls.set(
+        position,
+        new AggregateCall(
+            call.function(), List.of(member), false, isSmall, call.order(), call.type()));
+    Expr isKept = call("is_not_null", new Expr.Input(keys.size() + position, call.type()));
+    Expr least = total("min", rows.at(srid));
+    Expr flag = call("st_zmflag", shape);
+    Expr other = origin(total("max", rows.at(srid)));
+    Expr isMixed = call("<>", total("min", flag), total("max", flag));
+    // As the collection would be, this is NULL without a shape, and fails if the SRIDs or the
+    // dimensions are mixed.
+    Expr standIn =
+        call("st_collect", origin(least), call("case", isMixed, call("st_force3d", other), other));
     for (Expr reader : readers) {
       String function = ((Expr.Call) reader).function();
       Expr value =
           ADDITIVE.contains(function)
               ? Expressions.cast(total("sum", call(function, shape)), reader.type())
-              : call("st_setsrid", centroid(shape, dimension), least);
-      replacements.put(reader, call("case", call("is_not_null", standIn), value));
+              : call("st_setsrid", centroid(shape), least);
+      replacements.put(reader, call("case", isKept, reader, call("is_not_null", standIn), value));
     }
   }
 
-  /**
-   * The mean of the shapes' centroids by weight, in the highest dimension in which they have any.
-   */
-  private Expr centroid(Expr shape, int highestDimension) {
-    Expr centre = highestDimension == 0 ? shape : rows.at(rows.add("st_centroid", shape));
-    Expr x = rows.at(rows.add("st_x", centre));
-    Expr y = rows.at(rows.add("st_y", centre));
-    Expr empty = call("st_geomfromtext", new Expr.Constant("POINT EMPTY", Type.TEXT));
-    if (highestDimension == 0) {
-      return call("coalesce", call("st_makepoint", total("avg", x), total("avg", y)), empty);
-    }
-    Expr centroid = empty;
-    for (long dimension = 0; dimension <= highestDimension; dimension++) {
-      Expr weight = rows.at(rows.add("centroid_weight", shape, PlanBuilder.bigint(dimension)));
-      Expr all = total("sum", weight);
-      Expr mean =
-          call(
-              "st_makepoint",
-              call("/", total("sum", call("*", weight, x)), all),
-              call("/", total("sum", call("*", weight, y)), all));
-      centroid = call("case", call(">", all, new Expr.Constant(0.0, Type.DOUBLE)), mean, centroid);
-    }
-    return centroid;
+  /** The keys of the groups that have few shapes, each followed by TRUE. */
+  private Plan smallGroups(int shape) {
+    Rows groups = rows.groupBy(keys, List.of(rows.call("count", shape, -1)));
+    groups.filter(call("<", groups.at(keys.size()), PlanBuilder.bigint(ExactTotal.LEAST_MEMBERS)));
+    List<Integer> own = PlanBuilder.positions(0, keys.size());
+    return ColumnPruning.apply(
+        groups.select(PlanBuilder.concat(own, List.of(groups.add(Expr.TRUE)))));
+  }
+
+  private Expr centroid(Expr point) {
+    return call(
+        "coalesce",
+        call("st_makepoint", total("avg", call("st_x", point)), total("avg", call("st_y", point))),
+        call("st_geomfromtext", new Expr.Constant("POINT EMPTY", Type.TEXT)));
   }
 
   /** Adds a call to the grouping, and returns its result. */
   private Expr total(String function, Expr value) {
     calls.add(rows.call(function, rows.add(value), -1));
-    return new Expr.Input(keyCount + calls.size() - 1, calls.getLast().type());
+    return new Expr.Input(keys.size() + calls.size() - 1, calls.getLast().type());
   }
 
   private static Expr origin(Expr srid) {

@@ -33,6 +33,9 @@ public record HolisticRewrites(
   /** Uniting a shape costs at least as much as counting so many values. */
   private static final int VALUES_PER_SHAPE = 64;
 
+  /** The shapes that one node would unite by itself fill so many cells of a union's first grid. */
+  private static final double CELLS_PER_NODE = 4;
+
   /** One histogram narrows at least so many values down to one. */
   private static final double NARROWING = 256;
 
@@ -45,7 +48,7 @@ public record HolisticRewrites(
   public Plan rewrite(Plan plan) {
     Optional<AggregateUses> uses = AggregateUses.of(plan);
     if (uses.isPresent()) {
-      AggregateUses hulls = HullPushdown.rewrite(uses.get());
+      AggregateUses hulls = HullPushdown.rewrite(uses.get(), estimates);
       Plan input = hulls.grouping().input();
       return ofShapes(
           isLarge(input, mostValues / VALUES_PER_SHAPE)
@@ -66,7 +69,10 @@ public record HolisticRewrites(
     Plan partitioned =
         isLarge(grouping.input(), mostValues / VALUES_PER_SHAPE) && mayHaveFewGroups(grouping)
             ? PartitionedUnion.rewrite(
-                uses, estimates.largestTable(grouping.input()), this::ofValues)
+                uses,
+                estimates.largestTable(grouping.input()),
+                Math.max(1, (double) mostValues / VALUES_PER_SHAPE / CELLS_PER_NODE),
+                this::ofValues)
             : null;
     return partitioned != null ? partitioned : uses.over(ofValues(grouping), Map.of());
   }

@@ -3,6 +3,9 @@
  * a group in one place. Each becomes steps whose states are small and merge, or whose groups are
  * small and many.
  *
+ * <p>No rewrite changes a value, not even in its last digit. Each use of a WITH query or a view is
+ * rewritten by itself, and the uses may be compared with each other.
+ *
  * <p>The steps are ordinary operators, so they spill, are exchanged and are retried as any others
  * are. None looks at the tiling.
  *

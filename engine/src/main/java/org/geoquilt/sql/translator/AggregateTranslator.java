@@ -42,7 +42,12 @@ record AggregateTranslator(RowScope row) {
     // Each grouping set reads the input for itself.
     boolean readsTwice = node.written().size() > 1;
     boolean discreet = ordered && relations.discreet() && node.getGroupCount() > 0;
-    OrderedPlan input = input(relations.repeatableIf(readsTwice), node, written, discreet);
+    // Rows that come in a promised order are united in it, as they are in PostGIS.
+    boolean unitesInOrder =
+        written.stream().map(AggregateTranslator::meaning).anyMatch(AggregateTranslator::unites)
+            && relations.promise(node.getInput()) != OrderPromise.NONE;
+    OrderedPlan input =
+        input(relations.repeatableIf(readsTwice), node, written, discreet || unitesInOrder);
     if (readsTwice && !Determinism.isDeterministic(input.plan())) {
       throw SqlException.unsupported("grouping sets over a function like random()");
     }
@@ -54,8 +59,10 @@ record AggregateTranslator(RowScope row) {
         requireGrouped(call.getArgList().get(1), node);
       }
       List<Expr> operands = call.getArgList().stream().map(row::input).toList();
+      boolean inOrder = seesOrder(meaning(call)) || (unitesInOrder && unites(meaning(call)));
       AggregateCall typed =
-          new AggregateTranslator(row).call(meaning(call), operands, input.order());
+          new AggregateTranslator(row)
+              .call(meaning(call), operands, inOrder ? input.order() : List.of());
       calls.add(relations.repeatable() ? repeatable(typed) : typed);
     }
     GroupOrder groupOrder = new GroupOrder(input, node.getGroupSet().asList());
@@ -225,6 +232,10 @@ record AggregateTranslator(RowScope row) {
     return AggregateSignature.isOrderSensitive(how.name()) && !how.distinct();
   }
 
+  private static boolean unites(CallMeaning.Aggregation how) {
+    return how.name().equals("st_union") && !how.distinct();
+  }
+
   private static CallMeaning.Aggregation meaning(org.apache.calcite.rel.core.AggregateCall call) {
     return ((OpaqueOperator.Aggregator) call.getAggregation()).meaning();
   }
@@ -283,8 +294,7 @@ record AggregateTranslator(RowScope row) {
         how.filtered()
             ? row.column(ExpressionTranslator.asCondition(operands.get(given.size()), "FILTER"))
             : -1;
-    List<SortKey> order =
-        PlanBuilder.concat(order(how.order(), operands), seesOrder(how) ? inputOrder : List.of());
+    List<SortKey> order = PlanBuilder.concat(order(how.order(), operands), inputOrder);
     return new AggregateCall(
         how.name(), arguments, how.distinct(), filter, order, signature.result());
   }

@@ -16,8 +16,9 @@ import org.geoquilt.data.vector.ComputedLines;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.ExactTotal;
+import org.geoquilt.expression.function.spatial.algorithm.Overlays;
 import org.geoquilt.expression.function.spatial.algorithm.PreparedPair;
-import org.geoquilt.expression.function.spatial.algorithm.ShapeBuilders;
 import org.geoquilt.expression.function.spatial.algorithm.ShapeChecks;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.Box;
@@ -26,7 +27,6 @@ import org.locationtech.jts.algorithm.distance.DistanceToPoint;
 import org.locationtech.jts.algorithm.distance.PointPairDistance;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.Point;
 
 /** Areas, lengths, distances and directions: planar on geometry, in metres on geography. */
@@ -40,7 +40,9 @@ public final class GeometryMeasures {
   private GeometryMeasures() {}
 
   public static void defineIn(FunctionRegistry registry) {
-    registry.define("st_area st_area2d", GEOMETRY).returns(DOUBLE, row -> row.shape(0).getArea());
+    registry
+        .define("st_area st_area2d", GEOMETRY)
+        .returns(DOUBLE, row -> ExactTotal.of(row.shape(0), Geometry::getArea));
     registry
         .define("st_length st_length2d", GEOMETRY)
         .kernel(_ -> shapes -> shapes[0] instanceof ComputedLines lines ? lines.lengths() : null)
@@ -57,7 +59,7 @@ public final class GeometryMeasures {
             DOUBLE,
             row ->
                 row.shape(0).isEmpty() || row.shape(1).isEmpty()
-                    ? null
+                    ? Float.MAX_VALUE
                     : boxDistance(
                         Box.of(row.shape(0)).inSinglePrecision(),
                         Box.of(row.shape(1)).inSinglePrecision()));
@@ -92,7 +94,7 @@ public final class GeometryMeasures {
     registry
         .define("st_area", GEOGRAPHY)
         .optional(BOOLEAN)
-        .returns(DOUBLE, row -> Geodesy.area(row.shape(0), PreparedPair.earth(row.truth(1, true))));
+        .returns(DOUBLE, GeometryMeasures::squareMetres);
     registry
         .define("st_length", GEOGRAPHY)
         .optional(BOOLEAN)
@@ -147,13 +149,20 @@ public final class GeometryMeasures {
 
   /** Of the parts that have this dimension. */
   private static double length(Geometry shape, int dimension) {
-    boolean simple = !(shape instanceof GeometryCollection) && shape.getDimension() == dimension;
-    return (simple ? shape : ShapeBuilders.extract(shape, dimension)).getLength();
+    return ExactTotal.of(shape, part -> part.getDimension() == dimension ? part.getLength() : 0);
   }
 
+  private static double squareMetres(Arguments row) {
+    Geodesic earth = PreparedPair.earth(row.truth(1, true));
+    return ExactTotal.of(row.shape(0), part -> Geodesy.area(part, earth));
+  }
+
+  /** As in PostGIS, the length and the perimeter of a general collection are of all its edges. */
   private static double metres(Arguments row, int dimension) {
-    return Geodesy.length(
-        ShapeBuilders.extract(row.shape(0), dimension), PreparedPair.earth(row.truth(1, true)));
+    Geometry shape = row.shape(0);
+    return Overlays.isMixed(shape) || shape.getDimension() == dimension
+        ? Geodesy.length(shape, PreparedPair.earth(row.truth(1, true)))
+        : 0;
   }
 
   private static Geodesic spheroid(String text) {

@@ -29,6 +29,7 @@ import org.geoquilt.expression.function.FunctionRegistry;
 import org.geoquilt.expression.function.RecordFields;
 import org.geoquilt.expression.function.Validity;
 import org.geoquilt.expression.function.spatial.algorithm.Boundaries;
+import org.geoquilt.expression.function.spatial.algorithm.ExactTotal;
 import org.geoquilt.expression.function.spatial.algorithm.LineAssembly;
 import org.geoquilt.expression.function.spatial.algorithm.LineClip;
 import org.geoquilt.expression.function.spatial.algorithm.MakeValid;
@@ -45,6 +46,7 @@ import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.MultiPoint;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.PrecisionModel;
@@ -61,7 +63,7 @@ public final class GeometryProcessing {
   public static void defineIn(FunctionRegistry registry) {
     registry
         .define("st_centroid", GEOMETRY)
-        .returns(GEOMETRY, FLAT.on(GeometryProcessing::noPoint, row -> row.shape(0).getCentroid()));
+        .returns(GEOMETRY, FLAT.on(GeometryProcessing::noPoint, row -> centroid(row.shape(0))));
     registry
         .define("st_pointonsurface", GEOMETRY)
         .returns(
@@ -105,15 +107,9 @@ public final class GeometryProcessing {
     registry
         .define("st_union", GEOMETRY_ARRAY)
         .returns(
-            GEOMETRY,
-            row ->
-                row.array(0).size() == 1
-                    ? row.array(0).getFirst()
-                    : KEEP_Z.apply(row, GeometryProcessing::unionOf));
+            GEOMETRY, row -> row.array(0).size() == 1 ? row.array(0).getFirst() : unionOf(row));
     // The aggregate dissolves even a single shape.
-    registry
-        .define("union_of_rows", GEOMETRY_ARRAY)
-        .returns(GEOMETRY, KEEP_Z.on(GeometryProcessing::unionOf));
+    registry.define("union_of_rows", GEOMETRY_ARRAY).returns(GEOMETRY, GeometryProcessing::unionOf);
     windowed(registry, "st_union", OverlayNG.UNION, (a, b) -> merge(a, b, OverlayNG.UNION));
     binary(registry, "st_symdifference", (a, b) -> merge(a, b, OverlayNG.SYMDIFFERENCE));
     binary(
@@ -186,6 +182,18 @@ public final class GeometryProcessing {
         row.shape(0),
         row.integer(1),
         row.size() > 2 ? new SplittableRandom(row.integer(2)) : new SplittableRandom());
+  }
+
+  /** That of many points is the very mean that SQL's {@code avg} gives of their coordinates. */
+  private static Geometry centroid(Geometry shape) {
+    if (!(shape instanceof MultiPoint) || shape.getNumGeometries() < ExactTotal.LEAST_MEMBERS) {
+      return shape.getCentroid();
+    }
+    Coordinate[] places = shape.getCoordinates();
+    return Geometries.point(
+        ExactTotal.sum(Stream.of(places).mapToDouble(Coordinate::getX).toArray()) / places.length,
+        ExactTotal.sum(Stream.of(places).mapToDouble(Coordinate::getY).toArray()) / places.length,
+        shape.getSRID());
   }
 
   private static Geometry noPoint(Geometry like) {
@@ -278,7 +286,14 @@ public final class GeometryProcessing {
         a);
   }
 
-  private static Geometry unionOf(Arguments row) {
+  private static Object unionOf(Arguments row) {
+    List<Geometry> shapes = ShapeChecks.shapes(row.array(0));
+    return CellwiseUnion.suits(shapes)
+        ? CellwiseUnion.assemble(CellwiseUnion.unite(shapes, List.of()))
+        : KEEP_Z.apply(row, GeometryProcessing::unionAtOnce);
+  }
+
+  private static Geometry unionAtOnce(Arguments row) {
     List<Geometry> shapes = ShapeChecks.shapes(row.array(0));
     if (shapes.stream().allMatch(Geometry::isEmpty)) {
       return shapes.stream().max(Comparator.comparing(GeometryType::of)).orElse(null);

@@ -2,25 +2,32 @@ package org.geoquilt.expression.function.spatial;
 
 import static org.geoquilt.data.type.Type.BIGINT;
 import static org.geoquilt.data.type.Type.BIGINT_ARRAY;
+import static org.geoquilt.data.type.Type.BOOLEAN;
 import static org.geoquilt.data.type.Type.BOX2D;
 import static org.geoquilt.data.type.Type.DOUBLE;
 import static org.geoquilt.data.type.Type.GEOMETRY;
 import static org.geoquilt.data.type.Type.GEOMETRY_ARRAY;
+import static org.geoquilt.data.type.Type.NUMERIC;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.geoquilt.expression.function.Arguments;
 import org.geoquilt.expression.function.FunctionRegistry;
+import org.geoquilt.expression.function.spatial.algorithm.ExactTotal;
+import org.geoquilt.expression.function.spatial.algorithm.NestedGrid;
 import org.geoquilt.geometry.Box;
-import org.geoquilt.geometry.Geodesy;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.index.strtree.STRtree;
 
 /**
- * The functions with which the optimiser divides a union or a clustering among the cells of a
- * square grid. A cell's index never falls as its ordinate rises, whatever the rounding, so shapes
- * that touch have a cell in common.
+ * The functions with which the optimiser divides a {@link CellwiseUnion} or a clustering among the
+ * cells of a square grid. A cell's index never falls as its ordinate rises, whatever the rounding,
+ * so shapes that touch have a cell in common.
  */
 public final class PartitioningFunctions {
   /** A cell's number has the low bits of its two indexes, so cells this far apart share one. */
@@ -32,8 +39,6 @@ public final class PartitioningFunctions {
   /** With cells so many times as wide as a typical shape, few shapes cross a border. */
   private static final double SPANS_PER_CELL = 32;
 
-  private static final double SHAPES_PER_CELL = 1024;
-
   private PartitioningFunctions() {}
 
   public static void defineIn(FunctionRegistry registry) {
@@ -41,37 +46,46 @@ public final class PartitioningFunctions {
         .define("cells_around", DOUBLE, DOUBLE, DOUBLE, DOUBLE)
         .returns(
             BIGINT_ARRAY, row -> cellsAround(row.real(0), row.real(1), row.real(2), row.real(3)));
+    defineForUnions(registry);
+  }
+
+  private static void defineForUnions(FunctionRegistry registry) {
     registry
-        .define("cells_touching", GEOMETRY, DOUBLE)
-        .returns(BIGINT_ARRAY, row -> cells(Box.of(row.shape(0)), row.real(1)));
+        .define("union_kind", GEOMETRY)
+        .returns(BIGINT, row -> CellwiseUnion.kind(row.shape(0)));
+    registry
+        .define("is_united_in_cell", GEOMETRY)
+        .returns(BOOLEAN, row -> CellwiseUnion.isUnitedInCell(row.shape(0)));
     registry
         .define("squared_span", GEOMETRY)
         .returns(DOUBLE, row -> Math.min(0x1p900, StrictMath.pow(span(Box.of(row.shape(0))), 2)));
     registry
-        .define("centroid_weight", GEOMETRY, BIGINT)
-        .returns(DOUBLE, row -> weight(row.shape(0), row.integer(1)));
+        .define("first_union_level", DOUBLE, BOX2D, DOUBLE)
+        .returns(BIGINT, PartitioningFunctions::firstLevel);
     registry
-        .define("cell_side", DOUBLE, BOX2D, BIGINT)
-        .returnsGivenNulls(DOUBLE, PartitioningFunctions::side);
+        .define("union_cells", GEOMETRY, GEOMETRY, BIGINT)
+        .returnsGivenNulls(BIGINT_ARRAY, PartitioningFunctions::unionCells);
     registry
-        .define("parts_apart_from", GEOMETRY, GEOMETRY_ARRAY)
+        .define("union_pieces", GEOMETRY_ARRAY, GEOMETRY_ARRAY, GEOMETRY)
         .returnsGivenNulls(
-            GEOMETRY, row -> row.get(0) == null ? null : together(parts(row, false)));
+            GEOMETRY_ARRAY,
+            row ->
+                row.get(2) == null
+                    ? CellwiseUnion.unite(shapes(row, 0), shapes(row, 1))
+                    : List.of(row.shape(2)));
     registry
-        .define("parts_to_unite", GEOMETRY, GEOMETRY_ARRAY, GEOMETRY_ARRAY)
-        .returnsGivenNulls(GEOMETRY_ARRAY, PartitioningFunctions::partsToUnite);
+        .define("open_pieces", GEOMETRY_ARRAY, GEOMETRY_ARRAY)
+        .returnsGivenNulls(GEOMETRY_ARRAY, row -> byBeingFinished(row).get(false));
     registry
-        .define("disjoint_union", GEOMETRY, GEOMETRY_ARRAY)
-        .returnsGivenNulls(GEOMETRY, DimensionRule.KEEP_Z.on(PartitioningFunctions::disjointUnion));
-  }
-
-  /** What a shape weighs in a centroid, if nothing has weight in a higher dimension. */
-  private static double weight(Geometry shape, long dimension) {
-    return dimension == 2
-        ? shape.getArea()
-        : dimension == 1
-            ? shape.getLength()
-            : Geodesy.simpleParts(shape).stream().filter(part -> !part.isEmpty()).count();
+        .define("finished_pieces", GEOMETRY_ARRAY, GEOMETRY_ARRAY)
+        .returnsGivenNulls(GEOMETRY_ARRAY, row -> byBeingFinished(row).get(true));
+    registry
+        .define("union_of_pieces", GEOMETRY_ARRAY)
+        .returns(GEOMETRY, row -> CellwiseUnion.assemble(shapes(row, 0)));
+    registry.define("exact_term", DOUBLE).returns(NUMERIC, row -> ExactTotal.term(row.real(0)));
+    registry
+        .define("rounded_total", NUMERIC)
+        .returns(DOUBLE, row -> ExactTotal.rounded((BigDecimal) row.get(0)));
   }
 
   /** The point's own cell, and then the others that lie within a distance of it. */
@@ -80,22 +94,37 @@ public final class PartitioningFunctions {
     if (!Double.isFinite(x) || !Double.isFinite(y)) {
       return List.of(own);
     }
-    List<Long> cells = cells(new Box(x, y, x, y).widen(distance, distance), side);
+    Box around = new Box(x, y, x, y).widen(distance, distance);
+    List<Long> cells = cells(around, ordinate -> (double) index(ordinate, side));
     Collections.swap(cells, 0, cells.indexOf(own));
     return cells;
   }
 
+  /** Those of a shape, or else the one of a piece, at a level. There are none without a level. */
+  private static List<Long> unionCells(Arguments row) {
+    if (row.get(2) == null || (row.get(0) == null && row.get(1) == null)) {
+      return null;
+    }
+    int level = (int) row.integer(2);
+    List<Long> cells =
+        cells(
+            Box.of(row.shape(row.get(0) == null ? 1 : 0)),
+            ordinate -> NestedGrid.index(ordinate, level));
+    return row.get(0) == null ? List.of(cells.getFirst()) : cells;
+  }
+
   /** Each cell that a box touches, once; some one cell for an empty box. */
-  private static List<Long> cells(Box box, double side) {
+  private static List<Long> cells(Box box, DoubleUnaryOperator index) {
     Box around = box.isEmpty() ? new Box(0, 0, 0, 0) : box;
-    long left = index(around.minX(), side);
-    long bottom = index(around.minY(), side);
-    long right = Math.min(index(around.maxX(), side), left + (1 << INDEX_BITS) - 1);
-    long top = Math.min(index(around.maxY(), side), bottom + (1 << INDEX_BITS) - 1);
+    int period = 1 << INDEX_BITS;
+    double left = index.applyAsDouble(around.minX());
+    double bottom = index.applyAsDouble(around.minY());
+    double columns = Math.min(index.applyAsDouble(around.maxX()) - left + 1, period);
+    double rows = Math.min(index.applyAsDouble(around.maxY()) - bottom + 1, period);
     List<Long> cells = new ArrayList<>(1);
-    for (long column = left; column <= right; column++) {
-      for (long row = bottom; row <= top; row++) {
-        cells.add(number(column, row));
+    for (int column = 0; column < columns; column++) {
+      for (int row = 0; row < rows; row++) {
+        cells.add(number((long) (left % period) + column, (long) (bottom % period) + row));
       }
     }
     return cells;
@@ -117,61 +146,33 @@ public final class PartitioningFunctions {
   }
 
   /**
-   * From the shapes' mean squared span, their extent and their number. By the first, they touch few
-   * more cells than there are shapes, however large some are.
+   * From the shapes' mean squared span, their extent and the most cells wanted. By the first, they
+   * touch few more cells than there are shapes, however large some are.
    */
-  private static double side(Arguments row) {
+  private static long firstLevel(Arguments row) {
     double side =
-        row.get(1) instanceof Box extent
-            ? Math.max(
-                SPANS_PER_CELL * Math.sqrt(row.real(0)),
-                span(extent) * Math.sqrt(SHAPES_PER_CELL / (double) row.integer(2)))
-            : 0;
-    return side > 0x1p400
-        ? Double.POSITIVE_INFINITY
-        : side > 0x1p-400 ? Math.scalb(1.0, Math.getExponent(side)) : 1;
-  }
-
-  /** The parts of a union whose boxes meet one of some other shapes, or those that do not. */
-  private static List<Geometry> parts(Arguments row, boolean meeting) {
-    STRtree others = new STRtree();
-    shapes(row.array(1)).forEach(shape -> others.insert(shape.getEnvelopeInternal(), shape));
-    return Geodesy.simpleParts(row.shape(0)).stream()
-        .filter(
-            part ->
-                !part.isEmpty() && others.query(part.getEnvelopeInternal()).isEmpty() != meeting)
-        .toList();
+        Math.max(
+            SPANS_PER_CELL * Math.sqrt(row.real(0)),
+            span((Box) row.get(1)) / Math.sqrt(row.real(2)));
+    return NestedGrid.levelOfSide(2 * side);
   }
 
   /**
-   * What a cell leaves to the next level: the shapes that cross its border, the parts that may meet
-   * one, and an empty shape, by which the last union knows the SRID.
+   * A cell's pieces are finished if they meet none of some boxes, and are so many that the union is
+   * sure to be measured by an {@link ExactTotal}.
    */
-  private static List<Geometry> partsToUnite(Arguments row) {
-    List<Geometry> open = new ArrayList<>(shapes(row.array(2)));
-    if (row.get(0) instanceof Geometry union) {
-      open.addAll(parts(row, true));
-      open.add(union.isEmpty() ? union : union.getFactory().createPoint());
-    }
-    return open;
+  private static Map<Boolean, List<Geometry>> byBeingFinished(Arguments row) {
+    Predicate<Geometry> meets = CellwiseUnion.meetingAny(shapes(row, 1));
+    Map<Boolean, List<Geometry>> pieces =
+        shapes(row, 0).stream()
+            .collect(Collectors.partitioningBy(piece -> !piece.isEmpty() && !meets.test(piece)));
+    return pieces.get(true).size() < ExactTotal.LEAST_MEMBERS
+        ? Map.of(true, List.of(), false, shapes(row, 0))
+        : pieces;
   }
 
-  /** The union of shapes that do not touch each other. */
-  private static Geometry disjointUnion(Arguments row) {
-    List<Geometry> parts =
-        row.shapes().stream()
-            .flatMap(shape -> Geodesy.simpleParts(shape).stream())
-            .filter(part -> !part.isEmpty())
-            .toList();
-    Geometry union = together(parts);
-    return union == null ? row.shape(0) : union.getDimension() == 0 ? union.norm() : union;
-  }
-
-  private static Geometry together(List<Geometry> parts) {
-    return parts.isEmpty() ? null : parts.getFirst().getFactory().buildGeometry(parts);
-  }
-
-  private static List<Geometry> shapes(List<?> array) {
+  private static List<Geometry> shapes(Arguments row, int argument) {
+    List<?> array = row.array(argument);
     return array == null ? List.of() : array.stream().map(Geometry.class::cast).toList();
   }
 }

@@ -36,7 +36,7 @@ public final class Overlays {
       };
 
   /** Fewer are united as by JTS, and so mostly begin each ring where PostGIS does. */
-  private static final int MANY_SHAPES = 16;
+  public static final int MANY_SHAPES = 16;
 
   private Overlays() {}
 
@@ -69,13 +69,28 @@ public final class Overlays {
   }
 
   public static Geometry union(Collection<Geometry> shapes, GeometryFactory factory) {
-    boolean sparse =
-        shapes.size() >= MANY_SHAPES
-            && shapes.stream()
-                .allMatch(shape -> Dimensions.of(shape) == Dimensions.XY && isValid(shape));
+    return union(shapes, factory, shapes.size() >= MANY_SHAPES && areFlatAndValid(shapes));
+  }
+
+  private static Geometry union(
+      Collection<Geometry> shapes, GeometryFactory factory, boolean sparse) {
     UnaryUnionOp union = new UnaryUnionOp(sparse ? partsAsOverlaid(shapes) : shapes, factory);
     union.setUnionFunction(sparse ? new SparseUnion() : PAIRWISE);
     return union.union();
+  }
+
+  /** One step of a larger union, in which even a lone polygon comes out as an overlay writes it. */
+  public static Geometry partOfUnion(List<Geometry> shapes) {
+    GeometryFactory factory = shapes.getFirst().getFactory();
+    boolean sparse = areFlatAndValid(shapes);
+    return !sparse && shapes.size() == 1 && shapes.getFirst() instanceof Polygon lone
+        ? overlay(lone, factory.createPolygon(), OverlayNG.UNION)
+        : union(shapes, factory, sparse);
+  }
+
+  private static boolean areFlatAndValid(Collection<Geometry> shapes) {
+    return shapes.stream()
+        .allMatch(shape -> Dimensions.of(shape) == Dimensions.XY && isValid(shape));
   }
 
   /** A polygon of one simple ring is valid, which is several times quicker to see. */
