@@ -13,6 +13,8 @@ import org.geoquilt.expression.ir.Expr;
  * @param kind INNER or LEFT
  * @param distance a call of {@code <->} or {@code st_distance} with one argument from each side;
  *     NULL is farther than anything
+ * @param tieBreaks they leave no ties between rows that differ, so that every copy of the plan and
+ *     every replica chooses the same rows
  * @param count at least 1
  */
 public record NearestJoin(

@@ -5,7 +5,10 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.geoquilt.data.type.Type;
 
-/** The rows in order. Only the first {@code limit} are wanted; Long.MAX_VALUE means all. */
+/**
+ * The rows in order. Only the first {@code limit} are wanted; Long.MAX_VALUE means all. With a
+ * limit, the keys that a query is translated to leave no ties.
+ */
 public record Sort(Plan input, List<SortKey> keys, long limit) implements Plan, Combinable {
   /** The first rows of all are among the first rows of each part. */
   @Override

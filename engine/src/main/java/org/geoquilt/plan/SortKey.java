@@ -1,6 +1,8 @@
 package org.geoquilt.plan;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One column of an ordering. */
 public record SortKey(int column, boolean descending, boolean nullsFirst) {
@@ -11,5 +13,11 @@ public record SortKey(int column, boolean descending, boolean nullsFirst) {
   /** The same direction, for a column that has moved. */
   public SortKey on(int other) {
     return new SortKey(other, descending, nullsFirst);
+  }
+
+  /** Returns the same order without the keys whose column an earlier key has. */
+  public static List<SortKey> firstOfEach(List<SortKey> keys) {
+    Set<Integer> seen = new HashSet<>();
+    return keys.stream().filter(key -> seen.add(key.column)).toList();
   }
 }

@@ -37,6 +37,7 @@ import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
@@ -330,10 +331,10 @@ class RandomJoinsTest {
             Expr.and(List.of(condition, distances.within(from, to, any(both, 0, RandomTable.N))));
       }
       // Rows' ids break the ties that are left, and here they are the first column.
-      List<NearestJoin.TieBreak> byId =
-          random.nextInt(4) == 0 && right.plan instanceof Scan
-              ? List.of()
-              : List.of(new NearestJoin.TieBreak(column(both, width), false, false));
+      boolean byStoredId = random.nextInt(4) == 0 && right.plan instanceof Scan;
+      Plan side = byStoredId ? KeyedPlan.of(right.plan).plan() : right.plan;
+      Expr id = byStoredId ? new Expr.Input(both.size(), Type.BIGINT) : column(both, width);
+      List<NearestJoin.TieBreak> byId = List.of(new NearestJoin.TieBreak(id, false, false));
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT;
       int count = random.nextInt(1, 4);
       Evaluator measure = ExpressionCompiler.compile(distance);
@@ -345,7 +346,9 @@ class RandomJoinsTest {
               .thenComparing(pair -> (Long) pair[width]);
       Join all = new Join(kind, left.plan, right.plan, condition);
       return new Known(
-          new NearestJoin(kind, left.plan, right.plan, condition, distance, byId, count),
+          PlanBuilder.project(
+              new NearestJoin(kind, left.plan, side, condition, distance, byId, count),
+              PlanBuilder.columns(all)),
           left.rows.stream()
               .flatMap(
                   row ->

@@ -68,7 +68,7 @@ class PlannerTest {
     NearestJoin join = nodes(plan, NearestJoin.class).getFirst();
     assertThat(join.kind()).isEqualTo(JoinKind.LEFT);
     assertThat(join.count()).isEqualTo(3);
-    assertThat(join.tieBreaks()).hasSize(1);
+    assertThat(join.tieBreaks()).as("the second key, and then the row's id").hasSize(2);
   }
 
   @Test

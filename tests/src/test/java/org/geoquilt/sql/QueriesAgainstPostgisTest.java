@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
 import org.geoquilt.session.SqlClient;
@@ -18,6 +19,9 @@ class QueriesAgainstPostgisTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 3);
   private static final int QUERIES_PER_SEED = 100;
+
+  /** The first sends these small tables down the paths of large ones. */
+  private static final List<Integer> GATHER_ROWS = List.of(0, 1 << 18);
 
   /** Longer ones can take many seconds each. */
   private static final int MAX_LENGTH = 1200;
@@ -60,10 +64,15 @@ class QueriesAgainstPostgisTest {
       String expected =
           query.length() > MAX_LENGTH ? null : Transcript.answer(reference.connection(), query);
       if (expected != null && !expected.equals("error 0A000")) {
-        String answer = Transcript.answer(analyst.connection(), query);
-        // Some subqueries run the query around them twice, and so are refused beside random().
-        if (!query.contains("random()") || !answer.equals("error 0A000")) {
-          assertThat(answer).as("seed %d: %s", seed, query).isEqualTo(expected);
+        for (int limit : GATHER_ROWS) {
+          analyst.run("SET geoquilt.gather_rows = " + limit);
+          String answer = Transcript.answer(analyst.connection(), query);
+          // Some subqueries run the query around them twice, and so are refused beside random().
+          if (!query.contains("random()") || !answer.equals("error 0A000")) {
+            assertThat(answer)
+                .as("seed %d, gather_rows %d: %s", seed, limit, query)
+                .isEqualTo(expected);
+          }
         }
       }
     }

@@ -43,12 +43,31 @@ class RepeatedLimitsTest {
         "SELECT n FROM (SELECT id FROM (SELECT id FROM t ORDER BY k LIMIT 2) f GROUP BY id) s, LATERAL (SELECT s.id UNION SELECT id FROM t WHERE id = s.id) u(n)",
         "SELECT (SELECT max(id) OVER () FROM t WHERE id = s.id) FROM (SELECT DISTINCT id FROM (SELECT id FROM t LIMIT 2) f) s",
         "SELECT n FROM (SELECT 0 AS k) z, LATERAL (SELECT id FROM t WHERE k = z.k ORDER BY k LIMIT 2) s, LATERAL (SELECT s.id UNION SELECT s.id) u(n)",
+        "SELECT id FROM t ORDER BY k LIMIT 2",
+        "SELECT id FROM t LIMIT 2 OFFSET 0",
         "SELECT id FROM t WHERE (id IN (SELECT id FROM t LIMIT 2)) IS TRUE",
         "SELECT id FROM t EXCEPT SELECT id FROM t WHERE id NOT IN (SELECT id FROM t LIMIT 2)",
         "WITH RECURSIVE f AS (SELECT id FROM t LIMIT 2), r AS (SELECT id FROM f UNION SELECT id FROM r JOIN f USING (id)) SELECT id FROM r"
       })
   void takesTheFirstRowsThatWereLoaded(String sql) {
     assertThat(Transcript.answer(connection, sql)).endsWith("[1, 2]");
+  }
+
+  /** The subquery fails for any row but the two that are kept. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ORDER BY id LIMIT 2", "ORDER BY k LIMIT 2", "LIMIT 2 OFFSET 0"})
+  void testSubqueriesRunOnlyForTheRowsThatAreKept(String limit) {
+    String sql =
+        "SELECT (SELECT max(b.id / (a.id < 3)::int) FROM t b WHERE b.id <= a.id) FROM t a " + limit;
+    assertThat(Transcript.answer(connection, sql)).endsWith("[1, 2]");
+  }
+
+  @Test
+  void testPagesHaveEachRowOnce() {
+    for (int page = 0; page < 40; page++) {
+      assertThat(Transcript.answer(connection, "SELECT id, geom FROM t LIMIT 1 OFFSET " + page))
+          .contains("[" + (page + 1) + "|");
+    }
   }
 
   /**

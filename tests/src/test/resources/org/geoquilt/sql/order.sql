@@ -102,3 +102,5 @@ INSERT INTO stamped SELECT n, NULL, 't' FROM generate_series(4, 5) n ORDER BY -n
   -- changed 2
 SELECT array_agg(n), min(day) FROM stamped
   -- (array_agg _int4, min date) [{3,2,5,4}|2020-01-05]
+SELECT n.year, n.place FROM (VALUES ('POINT(1 1)'::geometry)) h (g), LATERAL (SELECT b.year, row_number() OVER (ORDER BY b.g <-> h.g) AS place FROM (SELECT 2000 + i AS year, ST_MakeEnvelope(0, 0, 9 + i, 9) AS g FROM generate_series(1, 5) i) b ORDER BY b.g <-> h.g, b.year DESC LIMIT 2) n ORDER BY n.year
+  -- (year int4, place int8) [2004|4, 2005|5]

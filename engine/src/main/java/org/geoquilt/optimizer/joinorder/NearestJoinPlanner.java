@@ -13,17 +13,13 @@ import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
 import org.geoquilt.optimizer.rule.PredicatePushdown;
 import org.geoquilt.optimizer.rule.SpatialCondition;
-import org.geoquilt.plan.Filter;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
-import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.NearestSearch;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.plan.Project;
-import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.SpatialJoin;
 import org.geoquilt.plan.Values;
@@ -36,45 +32,6 @@ final class NearestJoinPlanner {
   private NearestJoinPlanner() {}
 
   static Plan plan(NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
-    return PlanBuilder.project(
-        search(withoutTies(join), estimates, reorder), PlanBuilder.columns(join));
-  }
-
-  /**
-   * Every replica must choose the same of the rows that tie, or the result could not be exchanged.
-   * Stored rows are told apart by their ids, and others by all that they hold.
-   */
-  private static NearestJoin withoutTies(NearestJoin join) {
-    KeyedPlan right =
-        isStored(join.right())
-            ? KeyedPlan.of(join.right())
-            : new KeyedPlan(
-                join.right(), PlanBuilder.positions(0, PlanBuilder.width(join.right())));
-    List<Expr> columns = PlanBuilder.columns(right.plan().types(), PlanBuilder.width(join.left()));
-    List<NearestJoin.TieBreak> ties = new ArrayList<>(join.tieBreaks());
-    right
-        .key()
-        .forEach(column -> ties.add(new NearestJoin.TieBreak(columns.get(column), false, false)));
-    return new NearestJoin(
-        join.kind(),
-        join.left(),
-        right.plan(),
-        join.condition(),
-        join.distance(),
-        ties,
-        join.count());
-  }
-
-  private static boolean isStored(Plan plan) {
-    return switch (plan) {
-      case Scan _, Filter _, Project _, Join _ ->
-          plan.inputs().stream().allMatch(NearestJoinPlanner::isStored);
-      default -> false;
-    };
-  }
-
-  private static Plan search(
-      NearestJoin join, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
     int width = join.left().types().size();
     List<Type> probeTypes =
         Stream.concat(join.left().types().stream(), NearestSearch.ADDED_COLUMNS.stream()).toList();

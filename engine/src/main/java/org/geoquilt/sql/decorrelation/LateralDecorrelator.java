@@ -49,6 +49,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
       case Limit limit when kind == JoinKind.INNER || (limit.offset() == 0 && limit.count() > 0) ->
           WindowedLimit.pushed(limit)
               .filter(pushed -> isNearestSearch(pushed.first()))
+              .filter(pushed -> !pushed.isBound() || Determinism.isRepeatable(outer))
               .map(pushed -> attach(pushed.plan()))
               .or(() -> nearest(limit))
               .orElseGet(() -> firstRows(limit));

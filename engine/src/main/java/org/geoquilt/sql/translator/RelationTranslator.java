@@ -198,10 +198,10 @@ public record RelationTranslator(
         bindings, captured, repeatable, discreet, collation.at(node), bounds);
   }
 
-  /** For a view's query, which has no name of this statement in scope. */
+  /** For a view's query, which has no name of this statement in scope, and may be read again. */
   RelationTranslator inView(Bindings view) {
     return new RelationTranslator(
-        view, List.of(), repeatable, discreet, collation.inView(view), bounds.inView(view));
+        view, List.of(), true, discreet, collation.inView(view), bounds.inView(view));
   }
 
   /** Values of this query's row, for a subquery to read. */

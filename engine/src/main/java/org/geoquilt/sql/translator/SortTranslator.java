@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import org.apache.calcite.plan.RelOptUtil.InputFinder;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalProject;
@@ -29,8 +30,20 @@ import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Values;
 import org.geoquilt.sql.tree.CallMeaning;
 
-/** Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT. */
+/**
+ * Translates DISTINCT ON, ORDER BY, OFFSET and LIMIT.
+ *
+ * <p>Which rows a limit keeps is settled here, before any rule can copy the plan: the ties of ORDER
+ * BY are always broken by the input's logical order. So a top-N or a search for the nearest rows
+ * keeps the same rows in every copy, whatever columns that copy is left with. Only a LIMIT without
+ * ORDER BY or OFFSET, in a plan that runs once, takes the rows that arrive first.
+ */
 record SortTranslator(RelationTranslator relations, LogicalSort node) {
+  /**
+   * The rows that a limit keeps come to one node, so more of them meet their subqueries before it.
+   */
+  private static final long MOST_ROWS_LIMITED_FIRST = 100;
+
   /** Returns a query's rows as if it ended in an ORDER BY of its {@link DiscreetOrder}. */
   static Plan inLogicalOrder(RelationTranslator relations, RelNode query) {
     OrderedPlan untyped = relations.translate(query, true);
@@ -53,10 +66,17 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     long count = amount(node.fetch, "LIMIT", Long.MAX_VALUE);
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
     boolean picksInOrder = limited && mustPickInOrder();
-    OrderedPlan untyped =
-        distinctOn().isEmpty()
-            ? relations.translate(node.getInput(), ordered || picksInOrder)
-            : distinct();
+    boolean needsOrder =
+        ordered || picksInOrder || (limited && distinctOn().isEmpty() && !keys().isEmpty());
+    long wanted = LongMath.saturatedAdd(offset, count);
+    OrderedPlan untyped;
+    if (!distinctOn().isEmpty()) {
+      untyped = distinct();
+    } else if (postponesSubqueries(wanted)) {
+      untyped = limitedFirst(wanted, needsOrder);
+    } else {
+      untyped = relations.translate(node.getInput(), needsOrder);
+    }
     if (limited
         && !picksInOrder
         && relations.discreet()
@@ -65,16 +85,13 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     }
     OrderedPlan input = untyped.typed();
     List<SortKey> order =
-        PlanBuilder.concat(
-            orderingKeys(input), ordered || picksInOrder ? input.order() : List.of());
+        SortKey.firstOfEach(
+            PlanBuilder.concat(orderingKeys(input), needsOrder ? input.order() : List.of()));
     boolean sorts = !order.isEmpty() && (!keys().isEmpty() || picksInOrder);
     boolean listComesLast =
         SelectList.callsSequences(node.getInput())
             || (keys().isEmpty() && relations.captured().isEmpty());
-    Plan plan =
-        sorts
-            ? sorted(listComesLast, input.plan(), order, LongMath.saturatedAdd(offset, count))
-            : input.plan();
+    Plan plan = sorts ? sorted(listComesLast, input.plan(), order, wanted) : input.plan();
     if (limited && offset == 0 && plan instanceof Project && Determinism.callsSequences(plan)) {
       // In a correlated subquery a limit becomes a filter, whose dropped rows must draw nothing.
       plan = plan.mapInputs(rows -> new Limit(rows, 0, count));
@@ -126,16 +143,50 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
 
   /**
    * Whether a limit must go by its input's logical order. Otherwise it takes the rows that arrive
-   * first, and so need not see the rest.
+   * first, and so need not see the rest. An OFFSET asks for a page, which must fit the others.
    */
   private boolean mustPickInOrder() {
     return relations.repeatable()
         || (keys().isEmpty() && !relations.captured().isEmpty())
         || switch (relations.promise(node.getInput())) {
-          case NONE -> false;
+          case NONE -> keys().isEmpty() && node.offset != null;
           case NEEDS_SORT -> true;
           case KEPT -> !relations.captured().isEmpty();
         };
+  }
+
+  /** As in PostgreSQL, a subquery of the select list runs only for the rows that a limit keeps. */
+  private boolean postponesSubqueries(long wanted) {
+    if (wanted > MOST_ROWS_LIMITED_FIRST
+        || !relations.captured().isEmpty()
+        || !(node.getInput() instanceof LogicalProject list)
+        || RelationTranslator.selectsSets(list)
+        || SelectList.callsSequences(list)) {
+      return false;
+    }
+    List<RexNode> later = new ArrayList<>(list.getProjects());
+    later.removeAll(keys().stream().map(key -> list.getProjects().get(key.column())).toList());
+    return later.stream()
+        .anyMatch(item -> OpaqueCalls.hasSubquery(item) && !InputFinder.bits(item).isEmpty());
+  }
+
+  /** The select list of the first rows, which have lost their order on the way. */
+  private OrderedPlan limitedFirst(long wanted, boolean ordered) {
+    LogicalProject list = (LogicalProject) node.getInput();
+    SelectList items = SelectList.over(relations.at(list), list, ordered);
+    items.addWindows();
+    RowScope row = items.expressions().row();
+    List<SortKey> order =
+        SortKey.firstOfEach(
+            PlanBuilder.concat(keysAmong(items), ordered ? row.order() : List.of()));
+    Plan rows = order.isEmpty() ? row.plan() : new Sort(row.plan(), order, wanted);
+    row.advance(new Limit(rows, 0, wanted));
+    return items.translate();
+  }
+
+  /** Computes the items that are sort keys, and returns the keys over the columns of the row. */
+  private List<SortKey> keysAmong(SelectList items) {
+    return keys().stream().map(key -> key.on(items.add(key.column()))).toList();
   }
 
   private OrderedPlan distinct() {

@@ -29,7 +29,16 @@ import org.geoquilt.sql.tree.CallMeaning.Bound;
  */
 record WindowTranslator(RowScope row, boolean discreet) {
   private static final Set<String> BY_POSITION =
-      Set.of("row_number", "ntile", "lag", "lead", "first_value", "last_value", "nth_value");
+      Set.of(
+          "row_number",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value",
+          "st_clusterdbscan",
+          "st_clusterkmeans");
 
   /** Whether this is a window function that can tell in which order peers come. */
   static boolean isOrderSensitive(CallMeaning meaning) {
