@@ -279,6 +279,26 @@ public final class PastSnapshot {
     return (table & PAST) != 0;
   }
 
+  /**
+   * Returns today's table of which a scan with this id reads some state: the present one, an
+   * earlier one, or its changed rows. That state may lie in a storage which a copy has since
+   * replaced.
+   */
+  public static Optional<Table> tableToday(long id, Snapshot present) {
+    if (!isPast(id)) {
+      return present.table(id);
+    }
+    long storage = id & ((1L << STATE_SHIFT) - 1);
+    return present
+        .table(storage)
+        .or(
+            () ->
+                present.history().retiredTables().stream()
+                    .filter(retired -> retired.id() == storage)
+                    .flatMap(retired -> present.namespace().table(retired.oid()).stream())
+                    .findAny());
+  }
+
   /** Whether a commit may have added or removed rows of one of the tables since this version. */
   public boolean hasChanged(Table table) {
     return present

@@ -53,6 +53,7 @@ public final class StatementKinds {
       case Statement.Delete _ -> false;
       case Statement.Change _, Statement.CreateTableAs _, Statement.Refresh _ -> true;
       case Statement.CreateView view -> view.materialised();
+      case Statement.Call call -> call.procedure().equals("system.restore_table");
       case Statement.Temporary temporary -> storesQuery(temporary.creation());
       case null, default -> false;
     };

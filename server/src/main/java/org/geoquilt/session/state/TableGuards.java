@@ -3,6 +3,7 @@ package org.geoquilt.session.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.error.SqlException;
@@ -22,9 +23,11 @@ public final class TableGuards {
     this.snapshots = snapshots;
   }
 
-  /** Says that the statement at hand stores what it reads of this table in another. */
+  /**
+   * Says that the statement at hand stores what it reads of this table, or of its past, in another.
+   */
   public void noteCopyOf(long table) {
-    snapshots.current().table(table).ifPresent(copied::noteCopy);
+    PastSnapshot.tableToday(table, snapshots.current()).ifPresent(copied::noteCopy);
   }
 
   public boolean hasCopied(Table table) {

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.geoquilt.catalog.CatalogObject;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
+import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
@@ -192,12 +194,20 @@ public final class WriteSet {
    */
   void guardIfRenamed(Table earlier) {
     long oid = base.namesakeOf(earlier).orElse(earlier).oid();
-    if (edits.values().stream()
-        .filter(edit -> !edit.removes() && edit.table().oid() == oid)
-        .map(TableEdit::defined)
-        .anyMatch(now -> now.schema() != earlier.schema() || !now.name().equals(earlier.name()))) {
+    Namespace next = applyToBase().namespace();
+    List<Object> name = fullName(earlier, base.namespace());
+    boolean isEdited =
+        objectEdits.containsKey(earlier.schema())
+            || edits.values().stream().anyMatch(edit -> edit.table().oid() == oid);
+    if (isEdited && next.table(oid).filter(now -> !fullName(now, next).equals(name)).isPresent()) {
       guard(earlier);
     }
+  }
+
+  /** A name includes that of the schema, so renaming a schema renames all its tables. */
+  private static List<Object> fullName(Table table, Namespace namespace) {
+    return List.of(
+        table.schema(), namespace.schema(table.schema()).map(Schema::name), table.name());
   }
 
   void guard(Table earlier) {

@@ -1,0 +1,73 @@
+package org.geoquilt.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.geoquilt.node.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Whichever version of a table a transaction has copied, and however it then takes the table's name
+ * or rows away, it leaves behind no row that another has added meanwhile.
+ */
+class CopiesOfThePastTest {
+  private static final TestCluster CLUSTER =
+      TestCluster.keepingHistoryFor(Duration.ofDays(1), 1, 1);
+
+  /** The first argument is a version at which the table had its rows in an earlier storage. */
+  private static final List<String> COPIES =
+      List.of(
+          "CREATE TABLE saved AS TABLE live.inbox",
+          "CREATE TABLE saved AS SELECT * FROM system.added('live.inbox', %2$s)",
+          "CREATE TABLE saved AS SELECT * FROM system.removed('live.inbox', %2$s)",
+          "SET LOCAL geoquilt.as_of = %2$s; CREATE TABLE saved AS TABLE live.inbox; RESET geoquilt.as_of",
+          "SET LOCAL geoquilt.as_of = %1$s; CREATE TABLE saved AS TABLE live.inbox; RESET geoquilt.as_of",
+          "CALL system.restore_table('live.inbox', '%2$s', 'public.saved')");
+
+  private static final List<String> REMOVALS =
+      List.of(
+          "TRUNCATE live.inbox",
+          "DROP TABLE live.inbox",
+          "ALTER TABLE live.inbox RENAME TO former",
+          "ALTER SCHEMA live RENAME TO old");
+
+  @AfterAll
+  static void stop() {
+    CLUSTER.close();
+  }
+
+  static Stream<Arguments> copiesAndRemovals() {
+    return COPIES.stream()
+        .flatMap(copy -> REMOVALS.stream().map(removal -> Arguments.of(copy, removal)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("copiesAndRemovals")
+  void testRemovalFailsOnlyAfterAnothersLoad(String copy, String removal) throws SQLException {
+    try (SqlClient mover = new SqlClient(CLUSTER.connect());
+        SqlClient loader = new SqlClient(CLUSTER.connect())) {
+      loader.run("DROP SCHEMA IF EXISTS live, old CASCADE; DROP TABLE IF EXISTS saved");
+      loader.run("CREATE SCHEMA live; CREATE TABLE live.inbox AS SELECT 1 AS id");
+      String beforeRewrite = loader.run("TABLE system.snapshot").getFirst();
+      loader.run("ALTER TABLE live.inbox ALTER id TYPE bigint");
+      String afterRewrite = loader.run("TABLE system.snapshot").getFirst();
+      loader.run("UPDATE live.inbox SET id = 2");
+      String block = "BEGIN; " + copy.formatted(beforeRewrite, afterRewrite);
+
+      mover.run(block);
+      loader.run("INSERT INTO live.inbox VALUES (3)");
+      assertThat(mover.failure(removal + "; COMMIT")).isEqualTo("40001");
+      mover.run("ROLLBACK");
+      assertThat(loader.run("SELECT id FROM live.inbox ORDER BY id")).containsExactly("2", "3");
+
+      mover.run(block);
+      mover.run(removal + "; COMMIT");
+    }
+  }
+}
