@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CopyHistory;
 import org.geoquilt.metadata.Lineage;
@@ -64,6 +65,7 @@ final class QuorumRejoin implements AutoCloseable {
 
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
   private static final Duration PURGE_PAUSE = Duration.ofSeconds(30);
+  private static final Duration ROOM_PAUSE = Duration.ofMillis(500);
   private static final Duration ELECTION_PAUSE = Duration.ofMillis(200);
 
   /** A call ends by itself at its limit, unless this process is stuck. */
@@ -85,6 +87,9 @@ final class QuorumRejoin implements AutoCloseable {
   private boolean intact;
   private boolean inDoubt;
   private boolean displaced;
+
+  /** While its disk is full it does not know what its copy has, and so answers nobody. */
+  private volatile boolean isSilent;
 
   /** As it was last seen. While a server runs, it may have gone further. */
   private volatile CopyReport known;
@@ -197,6 +202,13 @@ final class QuorumRejoin implements AutoCloseable {
 
   private CopyReport answer(CopyReport asker, CopyReport self) {
     withdrawIfOutdated(asker);
+    return unlessSilent(self);
+  }
+
+  private CopyReport unlessSilent(CopyReport self) {
+    if (isSilent) {
+      throw new SqlException(SqlState.UNAVAILABLE, node.name() + " waits for room on its disk");
+    }
     return self;
   }
 
@@ -221,7 +233,18 @@ final class QuorumRejoin implements AutoCloseable {
                 node.options().certificates(),
                 this::mayFollow,
                 new DatingServer.Dating(clock, CatalogEntries.HEAD, CatalogEntries.PINS),
-                () -> node.fail("ZooKeeper cannot go on; is the disk full?")));
+                this::noteFailure));
+  }
+
+  /** After a full disk the server starts again from its files, as after a crash of the process. */
+  private void noteFailure(Throwable cause) {
+    EmbeddedZooKeeper running = server;
+    if (running != null && DiskRoom.isLacking(cause) && withdrawing.compareAndSet(false, true)) {
+      LOG.warn("this copy of the catalog does not vote until its disk has room");
+      Thread.ofPlatform().daemon().name("rejoin").start(() -> withdraw(running, true));
+    } else {
+      node.fail("ZooKeeper cannot go on; is the disk full?");
+    }
   }
 
   /** What this machine remembers of that history would make it refuse the one that goes on. */
@@ -259,7 +282,7 @@ final class QuorumRejoin implements AutoCloseable {
   private CopyReport stepBackFor(CopyReport other) {
     withdrawIf(
         _ -> true, Coordinator.name(other.number()) + " is further ahead, and finds no quorum");
-    return known;
+    return unlessSilent(known);
   }
 
   private void withdrawIf(Predicate<EmbeddedZooKeeper> isDue, String reason) {
@@ -269,22 +292,35 @@ final class QuorumRejoin implements AutoCloseable {
         && isDue.test(running)
         && withdrawing.compareAndSet(false, true)) {
       LOG.warn(reason);
-      Thread.ofPlatform().daemon().name("rejoin").start(() -> withdraw(running));
+      Thread.ofPlatform().daemon().name("rejoin").start(() -> withdraw(running, false));
     }
   }
 
-  private void withdraw(EmbeddedZooKeeper running) {
+  private void withdraw(EmbeddedZooKeeper running, boolean isDiskFull) {
     try {
       synchronized (this) {
         known = applied();
         server = null;
         running.close();
-        examine(false);
+        isSilent = isDiskFull;
+        if (!isDiskFull) {
+          examine(false);
+        }
+      }
+      while (isSilent && node.pause(ROOM_PAUSE)) {
+        // On a full disk, a sound copy can look damaged.
+        synchronized (this) {
+          isSilent = !DiskRoom.exists(node) || (examine(false).isEmpty() && !DiskRoom.exists(node));
+        }
       }
       join(false, LOG::debug);
       withdrawing.set(false);
     } catch (RuntimeException e) {
-      node.fail(e.getMessage());
+      if (DiskRoom.isLacking(e) && node.pause(Duration.ZERO)) {
+        withdraw(running, true);
+      } else {
+        node.fail(e.getMessage());
+      }
     }
   }
 

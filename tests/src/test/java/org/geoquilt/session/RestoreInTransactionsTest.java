@@ -72,6 +72,18 @@ class RestoreInTransactionsTest {
   }
 
   @Test
+  void testRestoreWaitsForOpenWriters() throws SQLException {
+    try (SqlClient writer = new SqlClient(history.cluster().connect())) {
+      writer.run("BEGIN; UPDATE t SET area = 78");
+      assertThat(history.admin().failure("SET LOCAL lock_timeout = 50; " + restore))
+          .isEqualTo("55P03");
+      writer.run("COMMIT");
+    }
+    history.commit(restore);
+    assertThat(history.admin().run("TABLE t")).containsExactly("1|77");
+  }
+
+  @Test
   void testTemporaryTableIsRefused() throws SQLException {
     String now = history.commit("CREATE TEMPORARY TABLE results AS SELECT 1");
     assertThat(history.admin().failure("CALL system.restore_table('pg_temp.results', " + now + ")"))

@@ -41,7 +41,7 @@ public final class DiskErrors {
     return reason == null ? failure.toString() : reason;
   }
 
-  static boolean meansFull(IOException failure) {
+  public static boolean meansFull(IOException failure) {
     return reason(failure).contains("No space left") || reason(failure).contains("quota exceeded");
   }
 }

@@ -58,7 +58,9 @@ public record Volume(WatchedDisk disk, Path path) {
    */
   public long freeBytes() {
     try {
-      return disk.timed(() -> Files.exists(path) ? path.toFile().getUsableSpace() : Long.MAX_VALUE);
+      return Math.min(
+          disk.quota.freeBytes(disk.temporaryBytes.get()),
+          disk.timed(() -> Files.exists(path) ? path.toFile().getUsableSpace() : Long.MAX_VALUE));
     } catch (IOException e) {
       throw DiskErrors.of("look at the disk", path, e);
     }

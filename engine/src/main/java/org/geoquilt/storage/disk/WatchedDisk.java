@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -81,6 +82,7 @@ public final class WatchedDisk {
   volatile long sparedBytes;
   final TransferPace pace = new TransferPace();
 
+  final QuotaEstimate quota = new QuotaEstimate();
   private final DiskFile.Opener opener;
   private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
   private final Set<Path> undeleted = ConcurrentHashMap.newKeySet();
@@ -109,6 +111,7 @@ public final class WatchedDisk {
     recentTemporaryBytes = Math.max(temporaryBytes.get(), faded);
     oldestAge = timers.stream().mapToLong(timer -> now - timer.firstTick).max().orElse(0);
     pace.tick(isStalled());
+    quota.tick(temporaryBytes.get());
   }
 
   /** From now on, callers stop waiting for a disk that hangs. Only scratch files can bear that. */
@@ -156,9 +159,13 @@ public final class WatchedDisk {
       timers.remove(timer);
       throw e;
     } catch (IOException e) {
-      if (DiskErrors.meansFull(e)) {
+      // A file that cannot be made may lack only an inode, which says nothing about the bytes.
+      if (DiskErrors.meansFull(e) && !(e instanceof FileSystemException)) {
         fullUntilTick = ticks.get() + FULL_TICKS;
         measure();
+        if (!showsShortage) {
+          quota.noteRefusal(temporaryBytes.get());
+        }
       }
       throw e;
     }
@@ -327,6 +334,7 @@ public final class WatchedDisk {
    * that room may be back.
    */
   public boolean isShortOfSpace(Path directory, long storedBytes) {
+    quota.noteStored(storedBytes);
     long wanted = wantedBytes(directory, storedBytes);
     return isShortOfSpace(() -> wanted - directory.toFile().getUsableSpace());
   }
@@ -338,7 +346,17 @@ public final class WatchedDisk {
 
   /** Returns the free space below which a node that stores so many bytes is short of it. */
   public static long wantedBytes(Path directory, long storedBytes) {
-    return Math.min(directory.toFile().getTotalSpace() / 5, Math.max(AMPLE_BYTES, storedBytes));
+    return wantedBytes(directory.toFile().getTotalSpace(), storedBytes);
+  }
+
+  /** Returns the same for a disk of this size. */
+  public static long wantedBytes(long diskBytes, long storedBytes) {
+    return Math.min(diskBytes / 5, Math.max(AMPLE_BYTES, storedBytes));
+  }
+
+  /** Returns the most that the node has had on the disk since before it last met a quota. */
+  public long peakBytes() {
+    return quota.peakBytes();
   }
 
   /** A scratch file is counted before it grows, and takes a while to go after it is closed. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -20,17 +21,36 @@ class WatchedDiskTest {
     assertThat(disk.isShortOfSpace(lacking::get)).isFalse();
 
     lacking.set(isQuota ? 0 : 100);
+    refuse(disk, new IOException("No space left on device"));
+    lacking.set(0);
+
+    assertThat(disk.isShortOfSpace(lacking::get)).isEqualTo(isQuota);
+  }
+
+  @Test
+  void testQuotaThatScratchFilesHaveMetLimitsTheFreeSpace(@TempDir Path directory) {
+    Volume volume = Volume.of(directory);
+    volume.disk().temporaryBytes.set(20 << 20);
+    refuse(volume.disk(), new IOException("Disk quota exceeded"));
+    volume.disk().temporaryBytes.set(5 << 20);
+    assertThat(volume.freeBytes()).isEqualTo(15 << 20);
+  }
+
+  @Test
+  void testLackOfInodesIsNoQuota() {
+    WatchedDisk disk = new WatchedDisk(LocalFile::new);
+    refuse(disk, new FileSystemException("spill", null, "No space left on device"));
+    assertThat(disk.hasMetAQuota()).isFalse();
+  }
+
+  private static void refuse(WatchedDisk disk, IOException failure) {
     assertThatIOException()
         .isThrownBy(
             () ->
                 disk.timed(
-                    0,
                     () -> {
-                      throw new IOException("No space left on device");
+                      throw failure;
                     }));
-    lacking.set(0);
-
-    assertThat(disk.isShortOfSpace(lacking::get)).isEqualTo(isQuota);
   }
 
   @Test

@@ -80,12 +80,18 @@ public final class ControlClient implements LoadPreparation {
   private final RpcClient client;
   private final PeerRoutes routes;
   private final WorkerFanOut fanOut;
+  private final HistoryReserve historyReserve;
 
   public ControlClient(Catalog catalog, RpcClient client) {
     this.catalog = catalog;
     this.client = client;
     routes = new PeerRoutes(client, catalog.members()::workersUp);
     fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
+    historyReserve = new HistoryReserve(catalog, client);
+  }
+
+  public HistoryReserve historyReserve() {
+    return historyReserve;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.tiling.Layout;
 
 /**
@@ -14,10 +15,7 @@ import org.geoquilt.tiling.Layout;
  * brought back.
  */
 final class DiskShortage {
-  /**
-   * History is worth giving up if it takes over this share of the wanted space, or of twice the
-   * room.
-   */
+  /** History is worth giving up if it takes over this share of the wanted space. */
   private static final double LEAST_HISTORY = 0.05;
 
   private final Supplier<Map<String, DiskSurvey.Use>> survey;
@@ -39,16 +37,29 @@ final class DiskShortage {
   }
 
   private static boolean isFull(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return roomOf(node, all) < node.wantedBytes();
+    return roomOf(node, all) < wantedBy(node, all);
+  }
+
+  /** A quota is as large as all that was on the disk when it was met. */
+  private static long wantedBy(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return node.hasMetAQuota()
+        ? WatchedDisk.wantedBytes(
+            onDiskOf(node, all, DiskSurvey.Use::peakBytes), node.lastingBytes())
+        : node.wantedBytes();
   }
 
   private static long roomOf(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes);
+    return node.hasMetAQuota()
+        ? onDiskOf(node, all, use -> use.peakBytes() - use.lastingBytes())
+        : node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes);
   }
 
-  private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return onDiskOf(node, all, DiskSurvey.Use::historyBytes)
-        > LEAST_HISTORY * Math.min(node.wantedBytes(), 2 * roomOf(node, all));
+  static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return historyOn(node, all) > LEAST_HISTORY * wantedBy(node, all);
+  }
+
+  static long historyOn(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return onDiskOf(node, all, DiskSurvey.Use::historyBytes);
   }
 
   private static long onDiskOf(

@@ -21,7 +21,7 @@ import org.geoquilt.storage.disk.WatchedDisk;
 import org.geoquilt.storage.layer.ChangeLog;
 import org.geoquilt.storage.store.SegmentStore;
 
-/** A node tells what it fills its disk with. The controller asks only during a shortage. */
+/** A node tells what it fills its disk with. That is asked in full only during a shortage. */
 public final class DiskSurvey {
   /**
    * One node's use of its disk.
@@ -31,8 +31,27 @@ public final class DiskSurvey {
    * @param freeBytes the free space that there is
    * @param passingBytes in scratch files, temporary tables, uncommitted loads and garbage
    * @param historyBytes in rows that only earlier versions read
+   * @param lastingBytes in the rows of lasting tables and of history
+   * @param peakBytes the most that the node has lately had on the disk
+   * @param hasMetAQuota whether a write has just found no room, though the free space shows some
    */
-  record Use(String disk, long wantedBytes, long freeBytes, long passingBytes, long historyBytes) {}
+  record Use(
+      String disk,
+      long wantedBytes,
+      long freeBytes,
+      long passingBytes,
+      long historyBytes,
+      long lastingBytes,
+      long peakBytes,
+      boolean hasMetAQuota) {
+    Use(String disk, long wantedBytes, long freeBytes, long passingBytes, long historyBytes) {
+      this(disk, wantedBytes, freeBytes, passingBytes, historyBytes, 0, 0, false);
+    }
+  }
+
+  /** Asks a worker without having it look at its tables, so all its rows count as lasting. */
+  static final RpcMethod.Unary<EmptyMessage, Use> GLANCE =
+      new RpcMethod.Unary<>("control/DiskRoom", EmptyMessage.class, Use.class);
 
   static final RpcMethod.Unary<EmptyMessage, Use> METHOD =
       new RpcMethod.Unary<>("control/DiskUse", EmptyMessage.class, Use.class);
@@ -50,6 +69,7 @@ public final class DiskSurvey {
   /** Lets the controller ask a worker. */
   public static void serve(
       RpcServer server, Volume volume, SegmentStore store, Supplier<Snapshot> latest) {
+    server.serve(GLANCE, _ -> use(volume, store.bytes(), 0, 0));
     server.serve(METHOD, _ -> store.layers().consistently(() -> use(volume, store, latest.get())));
   }
 
@@ -85,9 +105,12 @@ public final class DiskSurvey {
                   (Files.isReadable(BOOT_ID) ? Files.readString(BOOT_ID) : "")
                       + Files.getAttribute(path, "unix:dev"),
                   WatchedDisk.wantedBytes(path, lasting),
-                  disk.hasMetAQuota() ? 0 : path.toFile().getUsableSpace(),
+                  path.toFile().getUsableSpace(),
                   passing + disk.recentTemporaryBytes(),
-                  history));
+                  history,
+                  lasting,
+                  Math.max(disk.peakBytes(), lasting + passing),
+                  disk.hasMetAQuota()));
     } catch (IOException e) {
       throw DiskErrors.of("look at the disk", path, e);
     }

@@ -13,6 +13,8 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import javax.security.sasl.SaslException;
@@ -101,7 +103,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final QuorumPeerMain server = new Server();
   private final LeaderWatch leaderWatch = new LeaderWatch();
-  private final Runnable onFatalError;
+  private final Consumer<Throwable> onFatalError;
+  private final AtomicBoolean hasFailed = new AtomicBoolean();
   private final IntPredicate mayFollow;
   private final DatingServer.Dating dating;
   private final Thread thread;
@@ -132,7 +135,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         certificates,
         _ -> true,
         DatingServer.Dating.LOCAL,
-        onFatalError);
+        _ -> onFatalError.run());
   }
 
   /**
@@ -140,7 +143,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
    *
    * @param bind its coordinator's listening address, which the server's ports follow
    * @param mayFollow asked, with its number, before an elected server may change this copy
-   * @param onFatalError run when it cannot go on, as on a full disk
+   * @param onFatalError told once why it cannot go on, as on a full disk
    */
   public EmbeddedZooKeeper(
       ZooKeeperDirectory disk,
@@ -150,7 +153,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       Optional<Certificates> certificates,
       IntPredicate mayFollow,
       DatingServer.Dating dating,
-      Runnable onFatalError) {
+      Consumer<Throwable> onFatalError) {
     this.dating = dating;
     this.mayFollow = mayFollow;
     this.onFatalError = onFatalError;
@@ -191,8 +194,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   }
 
   private void fail(Throwable cause) {
-    if (!started.completeExceptionally(cause) && !closed) {
-      onFatalError.run();
+    if (!started.completeExceptionally(cause) && !closed && !hasFailed.getAndSet(true)) {
+      onFatalError.accept(cause);
       LOG.error("ZooKeeper cannot go on", cause);
     }
   }

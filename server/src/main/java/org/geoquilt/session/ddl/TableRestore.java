@@ -74,14 +74,12 @@ public final class TableRestore {
   /** The arguments are the table, the point in history, and perhaps a name for a copy. */
   public void run(Statement.Call call) {
     List<String> arguments = call.arguments();
+    if (arguments.size() == 2) {
+      // As for TRUNCATE, open writers end first, and a feed's single inserts pass.
+      writes.tableLocks().exclude(() -> overwritten(arguments), _ -> false);
+    }
     PastSnapshot past = context.timeTravel().read(arguments.get(1));
-    TableName name =
-        inPublicByDefault(
-            TableName.ofListed(
-                arguments.get(0),
-                each ->
-                    Stream.of(context.namesIn(past.definitions()), context.names())
-                        .anyMatch(then -> then.find(inPublicByDefault(each)).isPresent())));
+    TableName name = nameOf(arguments.getFirst(), past);
     Table source = find(name, past);
     context.rights().require(authority -> authority.checkOwns(context.rights().current(source)));
     context.rights().requireOnAllRows(Privilege.SELECT, source);
@@ -105,6 +103,25 @@ public final class TableRestore {
               context.transaction().checkKeys();
               return new StatementResult.Done("CALL");
             });
+  }
+
+  /** Returns the table that has the name today. Only its owner may hold up its writers. */
+  private List<Table> overwritten(List<String> arguments) {
+    TableName name = nameOf(arguments.getFirst(), context.timeTravel().read(arguments.get(1)));
+    return context.names().find(name).stream()
+        .filter(relation -> relation.kind() == RelationKind.TABLE)
+        .map(Table.class::cast)
+        .filter(context.rights().authority()::owns)
+        .toList();
+  }
+
+  private TableName nameOf(String text, PastSnapshot past) {
+    return inPublicByDefault(
+        TableName.ofListed(
+            text,
+            each ->
+                Stream.of(context.namesIn(past.definitions()), context.names())
+                    .anyMatch(then -> then.find(inPublicByDefault(each)).isPresent())));
   }
 
   /** By the search path, a name could mean one schema's table then and another's today. */

@@ -56,7 +56,7 @@ public record TableLocks(StatementContext context, Runnable checkpoint) {
   }
 
   /** Does the same, but lets an INSERT outside a block pass unless its table is one of these. */
-  void exclude(Supplier<List<Table>> tables, Predicate<Table> stopsAppends) {
+  public void exclude(Supplier<List<Table>> tables, Predicate<Table> stopsAppends) {
     lock(
         () -> tables.get().stream().flatMap(table -> exclusive(table, stopsAppends.test(table))),
         true);

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Relation;
+import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.load.Load;
 import org.geoquilt.cluster.write.search.LoadQueries;
@@ -41,6 +42,11 @@ record TransactionCommit(
     LoadRequest request = authorize(name -> oidOf(name, load));
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
+      if (!access.holds(Role.ADMINISTRATOR)) {
+        boolean isLoader = access.holds(Role.LOADER);
+        load.checkRoom(
+            (rows, areSent) -> services.control().historyReserve().check(isLoader, rows, areSent));
+      }
       LoadRecord stored = load.commit(request, queries);
       locks.noteCommit(stored.version(), load.successors());
       if (services.catalog().isDurable()) {

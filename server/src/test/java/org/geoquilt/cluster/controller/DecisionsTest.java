@@ -2,6 +2,7 @@ package org.geoquilt.cluster.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -277,6 +278,39 @@ class DecisionsTest {
             "b", new DiskSurvey.Use("shared", 200, 100, 0, history),
             "c", new DiskSurvey.Use("own", 200, 900, 500, 500),
             "gateway", new DiskSurvey.Use("shared", 200, 100, gatewaysScratch, 0));
+
+    assertThat(new DiskShortage(() -> uses).confirm(layout("abc"))).isEqualTo(givesWay);
+  }
+
+  @Test
+  void testSmallHistoryStaysOnADiskWithoutRoom() {
+    Map<String, DiskSurvey.Use> uses =
+        Maps.toMap(List.of("a", "b", "c"), name -> new DiskSurvey.Use(name, 200, 0, 0, 4));
+
+    assertThat(new DiskShortage(() -> uses).confirm(layout("abc"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 50, false", "210, 50, true", "0, 100, true", "0, 101, false", "0, 4, false"})
+  void testLoadersRowsGiveWayToHistoryUpToItsReserve(long free, long history, boolean giveWay) {
+    assertThat(
+            HistoryReserve.isWithinReserve(
+                Map.of("a", new DiskSurvey.Use("own", 200, free, 0, history))))
+        .isEqualTo(giveWay);
+  }
+
+  /** The workers share one quota, which only the gateway's scratch files may have filled. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0, 50, false", "0, 1000, 50, false", "0, 0, 50, true", "0, 0, 0, false"})
+  void testHistoryGivesWayUnderAQuotaOnlyIfLastingRowsFilledIt(
+      long workersScratch, long gatewaysScratch, long history, boolean givesWay) {
+    long ample = 1L << 40;
+    DiskSurvey.Use worker =
+        new DiskSurvey.Use("home", ample, ample, 0, history, 500, 500 + workersScratch, true);
+    DiskSurvey.Use gateway =
+        new DiskSurvey.Use("home", ample, ample, 0, 0, 0, gatewaysScratch, false);
+    Map<String, DiskSurvey.Use> uses =
+        Map.of("a", worker, "b", worker, "c", worker, "gateway", gateway);
 
     assertThat(new DiskShortage(() -> uses).confirm(layout("abc"))).isEqualTo(givesWay);
   }

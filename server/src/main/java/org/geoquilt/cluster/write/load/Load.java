@@ -429,6 +429,11 @@ public final class Load implements AutoCloseable {
     committer.checkInCommit(check);
   }
 
+  /** Call it just before the commit. It or the commit then throws if the check does. */
+  public void checkRoom(RoomCheck check) {
+    committer.checkRoom(check);
+  }
+
   /** Returns the id of its lease. */
   public long id() {
     return lease.id();

@@ -69,6 +69,7 @@ final class LoadCommitter {
   private final SequenceRestarts sequenceRestarts;
   private final long began;
   private BiConsumer<Namespace, Namespace> definitionCheck = (_, _) -> {};
+  private RoomCheck roomCheck = RoomCheck.NONE;
   private boolean restores;
   private int searches;
   private Duration lastSearch = Duration.ZERO;
@@ -120,6 +121,36 @@ final class LoadCommitter {
 
   void checkInCommit(BiConsumer<Namespace, Namespace> check) {
     definitionCheck = check;
+  }
+
+  /** Checks the rows that may go into an epoch at once, and others when they are replicated. */
+  void checkRoom(RoomCheck check) {
+    roomCheck = check;
+    sorters
+        .unsorted()
+        .filter(rows -> rows.tables().stream().anyMatch(this::isLasting))
+        .ifPresent(rows -> check.require(rows.rows(), false));
+  }
+
+  private void checkRoomOfParts() {
+    if (roomCheck.equals(RoomCheck.NONE)) {
+      return;
+    }
+    long rows =
+        writes.edits().stream()
+                .filter(edit -> edit.addedRows() > 0 && isLasting(edit.table().id()))
+                .mapToLong(TableEdit::addedRows)
+                .sum()
+            + writes.appends().stream().mapToLong(append -> append.source().rows()).sum();
+    if (rows > 0) {
+      roomCheck.require(rows, true);
+    }
+    roomCheck = RoomCheck.NONE;
+  }
+
+  private boolean isLasting(long table) {
+    Snapshot own = writes.applyToBase();
+    return own.table(table).filter(found -> !own.namespace().isTemporary(found)).isPresent();
   }
 
   void noteRestore() {
@@ -188,6 +219,7 @@ final class LoadCommitter {
     for (int round = 0; round < MAX_ROUNDS; round++) {
       try (turn) {
         parts.replicate();
+        checkRoomOfParts();
         preparation.yieldToCutover();
         if (searchIfNeeded(turn, request, queries)) {
           parts.confirm();
