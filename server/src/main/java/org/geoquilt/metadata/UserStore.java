@@ -52,6 +52,10 @@ public final class UserStore {
   private final AtomicLong roundsBegun = new AtomicLong();
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private volatile long lastRoundDone;
+
+  /** When the last read began that the catalog has answered. */
+  private volatile long confirmedNanos = System.nanoTime();
+
   private volatile Stamped copy = new Stamped("", new RoleGraph(Accounts.none()));
 
   private record Stamped(String stamp, RoleGraph roles) {}
@@ -72,6 +76,11 @@ public final class UserStore {
     return copy.roles;
   }
 
+  /** Returns for how long the copy may have missed a change, because the catalog gave no answer. */
+  public Duration staleness() {
+    return Duration.ofNanos(System.nanoTime() - confirmedNanos);
+  }
+
   /** Does as {@link #refresh} after {@link Catalog#pin()}, which has read the stamp already. */
   public void refreshAfterPin() {
     if (!pinned.stamp().equals(Optional.of(copy.stamp))) {
@@ -81,6 +90,7 @@ public final class UserStore {
 
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */
   public void refresh() {
+    long begun = System.nanoTime();
     if (stamp().filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
       if (versions.highestSeen() > 0) {
         versions.head(); // Throws if the catalog went back, and these are not its users.
@@ -94,6 +104,7 @@ public final class UserStore {
             return null;
           });
     }
+    confirmedNanos = begun;
   }
 
   /**

@@ -30,7 +30,7 @@ final class SessionRegistry {
    */
   synchronized CancelKey add(AccessControl access, ProtocolHandler handler) {
     boolean full =
-        access.holds(Role.ADMINISTRATOR)
+        access.authority().holds(Role.ADMINISTRATOR)
             ? open.size() >= MAX_SESSIONS
             : open.size() >= MAX_ORDINARY_SESSIONS
                 || users.count(access.name()) >= MAX_SESSIONS_OF_A_USER;

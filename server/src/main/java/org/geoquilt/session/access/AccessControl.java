@@ -31,6 +31,12 @@ import org.geoquilt.sql.statement.RightsChange;
  * catalog itself.
  */
 public final class AccessControl {
+  /** Rows go to a client only while the copy of the users is younger. It is renewed twice a second. */
+  private static final Duration LEASE_OF_READERS = Duration.ofSeconds(2);
+
+  /** It outlasts an election, so that an administrator can look at the sessions during one. */
+  private static final Duration LEASE_OF_ADMINISTRATORS = Duration.ofSeconds(8);
+
   private final Catalog catalog;
   private final String name;
   private String stamp;
@@ -117,9 +123,18 @@ public final class AccessControl {
     return roles.canBecome(name, chosen) ? roles.authorityOf(chosen) : Authority.none(chosen);
   }
 
+  /**
+   * Seeing and stopping the work of others takes no snapshot. So a gateway that has long been
+   * without the catalog, and cannot know whether an administrator still is one, takes nobody for one.
+   */
   public boolean holds(Role predefined) {
     userIn(catalog.users().known());
-    return authority().holds(predefined);
+    return authority().holds(predefined)
+        && (predefined != Role.ADMINISTRATOR || isWithin(LEASE_OF_ADMINISTRATORS));
+  }
+
+  private boolean isWithin(Duration lease) {
+    return catalog.users().staleness().compareTo(lease) < 0;
   }
 
   /** As it is now: a change holds for open connections too. */
@@ -279,6 +294,16 @@ public final class AccessControl {
     } else {
       refresh();
       rights.checkAgain();
+    }
+  }
+
+  /**
+   * Does the same before a query's next rows go out, but only if this gateway may have missed a
+   * change. Then the rows wait for the catalog, and fail without it, as a new query would.
+   */
+  public void checkCanSendRows(StatementRights rights) {
+    if (rights.needsPrivileges() && !isWithin(LEASE_OF_READERS)) {
+      checkCanResume(rights);
     }
   }
 

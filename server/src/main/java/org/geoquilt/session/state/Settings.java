@@ -65,7 +65,7 @@ public final class Settings {
     access.defaults().forEach(this::applyDefault);
     startup.forEach(this::initialize);
     initial.put(Setting.USER, access.name());
-    initial.put(Setting.SUPERUSER, access.holds(Role.ADMINISTRATOR) ? "on" : "off");
+    initial.put(Setting.SUPERUSER, access.authority().holds(Role.ADMINISTRATOR) ? "on" : "off");
     requireFew(initial.size());
     current = Map.copyOf(initial);
     committed = current;

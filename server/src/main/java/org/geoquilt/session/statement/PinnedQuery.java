@@ -14,13 +14,14 @@ import org.geoquilt.session.state.SessionMemory;
 /**
  * A running query that keeps its snapshot pinned. The pin is null if the query needs none of its
  * own, and the memory unless the rows are for the client. {@code whileRead} is null unless it
- * listens to that only while it is read.
+ * listens to that only while it is read. {@code beforeRows} may hold back or refuse each batch.
  */
 final class PinnedQuery implements Query {
   private final Query query;
   private final Runnable stopListening;
   private final SessionMemory unread;
   private final Cancellation whileRead;
+  private final Runnable beforeRows;
   private SnapshotPin pin;
 
   PinnedQuery(
@@ -28,7 +29,9 @@ final class PinnedQuery implements Query {
       SnapshotPin pin,
       SessionMemory unread,
       Runnable stopListening,
-      Cancellation whileRead) {
+      Cancellation whileRead,
+      Runnable beforeRows) {
+    this.beforeRows = beforeRows;
     this.whileRead = whileRead;
     this.query = query;
     this.pin = pin;
@@ -45,13 +48,16 @@ final class PinnedQuery implements Query {
     } finally {
       endOfRead.run();
     }
-    if (unread != null) {
-      try {
-        unread.keepUnread(this, rows);
-      } catch (SqlException refused) {
-        query.cancel(refused);
-        throw refused;
+    try {
+      if (rows != null) {
+        beforeRows.run();
       }
+      if (unread != null) {
+        unread.keepUnread(this, rows);
+      }
+    } catch (SqlException refused) {
+      query.cancel(refused);
+      throw refused;
     }
     return rows;
   }

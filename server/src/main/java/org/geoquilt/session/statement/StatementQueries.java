@@ -1,5 +1,6 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.sql.planner.StatementRights;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -229,7 +230,7 @@ public final class StatementQueries {
   }
 
   private Query watched(Query query) {
-    return new PinnedQuery(query, null, null, listen(query), null);
+    return new PinnedQuery(query, null, null, listen(query), null, () -> {});
   }
 
   /** The estimate counts hidden rows too, so a statement under a policy gets no such notice. */
@@ -272,7 +273,7 @@ public final class StatementQueries {
   /** The same, in any form. */
   public Query start(Plan plan, ResultForm form) {
     Query query = startShard(plan, form);
-    return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null);
+    return new PinnedQuery(query, sharedPin(), context.memory(), listen(query), null, lease());
   }
 
   /** Starts the query of a cursor WITH HOLD. */
@@ -291,7 +292,12 @@ public final class StatementQueries {
     Runnable stopListening =
         cancellation.listenWhileDeclared(query::cancel, transaction.access().timeLimit());
     return new PinnedQuery(
-        query, sharedPin(), context.memory(), untilRevoked(query, stopListening), cancellation);
+        query, sharedPin(), context.memory(), untilRevoked(query, stopListening), cancellation, lease());
+  }
+
+  private Runnable lease() {
+    StatementRights rights = context.rights();
+    return () -> transaction.access().checkCanSendRows(rights);
   }
 
   private SnapshotPin sharedPin() {
