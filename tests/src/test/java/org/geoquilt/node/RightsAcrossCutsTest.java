@@ -76,7 +76,7 @@ class RightsAcrossCutsTest {
   }
 
   @Test
-  void testRunningQueryGoesOnAfterACut() throws SQLException {
+  void testRunningQueryGoesOnAfterACut() throws Exception {
     try (SqlClient eve = logInEve("reader")) {
       CopyOut copy = beginCopy(eve);
       cutOff();
