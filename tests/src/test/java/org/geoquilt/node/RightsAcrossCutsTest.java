@@ -90,7 +90,8 @@ class RightsAcrossCutsTest {
     try (SqlClient eve = logInEve("administrator")) {
       eve.run("BEGIN");
       String seeing = "SELECT query FROM pg_stat_activity WHERE usename = 'geoquilt'";
-      assertThat(eve.run(seeing)).singleElement().asString().startsWith("CREATE USER");
+      elsewhere.run("SELECT 1 AS earlier");
+      await(() -> answerOf(eve, seeing).contains("earlier"));
       cutOff();
       elsewhere.run("DROP USER eve");
       String pid = elsewhere.run("SELECT pg_backend_pid() AS secret").getFirst();
