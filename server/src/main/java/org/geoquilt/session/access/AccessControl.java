@@ -31,7 +31,9 @@ import org.geoquilt.sql.statement.RightsChange;
  * catalog itself.
  */
 public final class AccessControl {
-  /** Rows go to a client only while the copy of the users is younger. It is renewed twice a second. */
+  /**
+   * Rows go to a client only while the copy of the users is younger. It is renewed twice a second.
+   */
   private static final Duration LEASE_OF_READERS = Duration.ofSeconds(2);
 
   /** It outlasts an election, so that an administrator can look at the sessions during one. */
@@ -125,7 +127,8 @@ public final class AccessControl {
 
   /**
    * Seeing and stopping the work of others takes no snapshot. So a gateway that has long been
-   * without the catalog, and cannot know whether an administrator still is one, takes nobody for one.
+   * without the catalog, and cannot know whether an administrator still is one, takes nobody for
+   * one.
    */
   public boolean holds(Role predefined) {
     userIn(catalog.users().known());

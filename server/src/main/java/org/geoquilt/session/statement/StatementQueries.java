@@ -1,6 +1,5 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.sql.planner.StatementRights;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +34,7 @@ import org.geoquilt.session.state.StatementKinds;
 import org.geoquilt.session.state.Transaction;
 import org.geoquilt.session.system.ConfigFunctions;
 import org.geoquilt.sql.planner.Planner;
+import org.geoquilt.sql.planner.StatementRights;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.tiling.Layout;
@@ -292,7 +292,12 @@ public final class StatementQueries {
     Runnable stopListening =
         cancellation.listenWhileDeclared(query::cancel, transaction.access().timeLimit());
     return new PinnedQuery(
-        query, sharedPin(), context.memory(), untilRevoked(query, stopListening), cancellation, lease());
+        query,
+        sharedPin(),
+        context.memory(),
+        untilRevoked(query, stopListening),
+        cancellation,
+        lease());
   }
 
   private Runnable lease() {
