@@ -29,7 +29,8 @@ A view over a table with a policy is a mere reader to that policy, since any loa
 `TwinDatabasesTest` starts two clusters that differ in their hidden rows, values, places and past, in 14 ways of hiding, for points and for areas. It draws statements from templates, and compares rows, order, errors, notices, plans and the console's replies.
 At 128b8ce3 it finds the window, the negative distance, the backup, the console, `EXPLAIN` and both refreshes. It also finds the order, and two leaks that nobody had reported: a [policy without a column](bugs/policy-without-a-column-guards-another-table.md) and a [view's function](bugs/comparison-takes-a-views-function-to-hidden-rows.md).
 
-**Wrong guesses.** At first each statement went to one random relation, and the test missed both the window and the negative distance. Each needs one form of policy, one condition and the right place together. Now each statement goes to every relation, one table is large, and the join of a table to itself by a negative distance has a template of its own.
+**Wrong guesses.** At first each statement went to one random relation, and the test missed both the window and the negative distance. Each needs one form of policy, one condition and the right place together. Now each statement goes to every relation, one table has 200,000 points, and the join of a table to itself by a negative distance has a template of its own.
+A blurred row first kept the id for which one condition divides by zero. A statement could then fail in two ways on visible rows, and the workers raced to report theirs.
 And `HiddenValuesTest` first passed without the fix. Its dear expression made large texts, so something ended it within seconds, and the worker swallowed that as it swallows errors.
 
 ## What it costs

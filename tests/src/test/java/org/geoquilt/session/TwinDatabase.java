@@ -64,7 +64,7 @@ final class TwinDatabase implements AutoCloseable {
               Map.entry(
                   "moved",
                   "CREATE TABLE $ AS #; CALL system.create_snapshot('$'); DELETE FROM $ WHERE id > 90001;"
-                      + " UPDATE $ SET name = '0', geom = ST_Point(3, 3, 4326) WHERE rare")));
+                      + " UPDATE $ SET id = 80000, name = '0', geom = ST_Point(3, 3, 4326) WHERE rare")));
 
   private static final Map<String, String> SHAPES =
       Map.of("points", "place", "areas", "ST_Expand(place, 0.05)");
@@ -128,8 +128,8 @@ final class TwinDatabase implements AutoCloseable {
         blur + 1,
         blur + 1,
         blur,
-        // Only a large table is scanned by a join that searches the others.
-        kinds[0].equals("flag") ? 20 * visible : visible,
+        // A join goes by boxes only in large segments. It indexes small ones at once.
+        List.of(kinds).equals(List.of("flag", "points")) ? 100 * visible : visible,
         secret.name(),
         secret.x(),
         secret.y(),
