@@ -43,6 +43,7 @@ class RepeatedLimitsTest {
         "SELECT n FROM (SELECT id FROM (SELECT id FROM t ORDER BY k LIMIT 2) f GROUP BY id) s, LATERAL (SELECT s.id UNION SELECT id FROM t WHERE id = s.id) u(n)",
         "SELECT (SELECT max(id) OVER () FROM t WHERE id = s.id) FROM (SELECT DISTINCT id FROM (SELECT id FROM t LIMIT 2) f) s",
         "SELECT n FROM (SELECT 0 AS k) z, LATERAL (SELECT id FROM t WHERE k = z.k ORDER BY k LIMIT 2) s, LATERAL (SELECT s.id UNION SELECT s.id) u(n)",
+        "SELECT id FROM (SELECT row_number() OVER () AS r, id FROM (SELECT id FROM t LIMIT 2) f) s WHERE r > 0",
         "SELECT id FROM t ORDER BY k LIMIT 2",
         "SELECT id FROM t LIMIT 2 OFFSET 0",
         "SELECT id FROM t WHERE (id IN (SELECT id FROM t LIMIT 2)) IS TRUE",

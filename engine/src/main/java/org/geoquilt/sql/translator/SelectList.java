@@ -25,7 +25,9 @@ record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean
     List<RexNode> items = project.getProjects();
     boolean windowsSeeOrder =
         !OpaqueCalls.find(items, WindowTranslator::isOrderSensitive).isEmpty();
-    OrderedPlan input = relations.typed(project.getInput(), ordered || windowsSeeOrder);
+    // Programs such as QGIS number a query's rows, and ask for them by number later.
+    OrderedPlan input =
+        relations.repeatableIf(windowsSeeOrder).typed(project.getInput(), ordered || windowsSeeOrder);
     if (relations.captured().isEmpty()
         && callsSequences(project)
         && relations.bindings().mayFollowPlaces(input.plan())) {
