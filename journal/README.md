@@ -27,7 +27,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [overload](overload.md), [beside a runaway query](beside-a-runaway.md), [the dress rehearsal](dress-rehearsal.md), [the ahead-of-time cache](ahead-of-time-cache.md), [staggered merges](staggered-merges.md).
 - **SQL:** [on Calcite](sql-on-calcite.md), [expressions](expressions.md), [kernels](kernels.md), [their layers](layers-of-expression.md), [projections](projections.md), [odd shapes](odd-shapes.md), [subqueries](subqueries.md), [recursive walks](recursive-walks.md),
   [regular expressions](regular-expressions.md), [PostgreSQL's tests](outside-suites.md), [what analysts write](analyst-sql.md), [unsupported syntax](unsupported-syntax.md), [changes](changes.md),
-  [the order of rows](row-order.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md), [spellings of joins](spellings-of-joins.md).
+  [the order of rows](row-order.md), [two readings of one part](same-rows-twice.md), [exact rewrites](exact-rewrites.md), [decisions in the plan](decisions-in-the-plan.md), [statistics](statistics.md), [guards and chance](guards.md), [random SQL](random-sql.md), [spellings of joins](spellings-of-joins.md).
 - **Keeping data:** [the catalog](catalog.md), [commit and simulation](commit-and-simulation.md), [the controller](controller.md), [dead links](dead-links.md),
   [many writers](bulk-load.md), [small loads](small-loads.md), [writes where the rows lie](parallel-writes.md), [stored formats](stored-formats.md), [load labels](load-labels.md),
   [the namespace](namespace.md), [sequences](sequences.md), [keys and conflicts](keys-and-conflicts.md), [counters](counters.md), [moves and clones](clones.md), [versioned segments](versioned-segments.md),

@@ -27,7 +27,9 @@ record SelectList(ExpressionTranslator expressions, List<RexNode> items, boolean
         !OpaqueCalls.find(items, WindowTranslator::isOrderSensitive).isEmpty();
     // Programs such as QGIS number a query's rows, and ask for them by number later.
     OrderedPlan input =
-        relations.repeatableIf(windowsSeeOrder).typed(project.getInput(), ordered || windowsSeeOrder);
+        relations
+            .repeatableIf(windowsSeeOrder)
+            .typed(project.getInput(), ordered || windowsSeeOrder);
     if (relations.captured().isEmpty()
         && callsSequences(project)
         && relations.bindings().mayFollowPlaces(input.plan())) {
