@@ -193,6 +193,25 @@ class OddFilesTest {
   }
 
   @Test
+  void testCutInTheLastValueShowsBesideTheRowsBeforeIt() throws Exception {
+    for (int rows : List.of(101, 102, 900, 40_000)) {
+      for (String title : List.of("", "Nests of 2026\n\n")) {
+        StringBuilder text = new StringBuilder(title + "id,lon,lat");
+        for (int id = 1; id <= rows; id++) {
+          text.append("\n%d,10.25,%d.%03d".formatted(id, id % 2 == rows % 2 ? 45 : 5, id % 997));
+        }
+        for (int lost : List.of(1, 4)) {
+          Path cut = workspace.write("a.csv", text.substring(0, text.length() - lost));
+          assertThatThrownBy(() -> workspace.load("t", cut))
+              .hasMessageContainingAll("cut short", "add a line end");
+        }
+        assertThat(workspace.load("t", workspace.write("a.csv", text.toString())).rows())
+            .isEqualTo(rows);
+      }
+    }
+  }
+
+  @Test
   void anEmptyNameInQuotesIsAHeader() throws Exception {
     workspace.load("t", workspace.write("a.csv", " \r\n\n\"\"\na\nb\n"));
     assertThat(analyst.run("SELECT * FROM t ORDER BY 1")).containsExactly("a", "b");

@@ -1,5 +1,9 @@
 package org.geoquilt.client.read;
 
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
@@ -59,6 +63,10 @@ final class CsvInput {
 
   private ShapeColumns shape;
 
+  private interface RowConsumer {
+    void accept(InputRow row, List<String> fields, boolean isLastOfPiece);
+  }
+
   private CsvInput(CsvLayout layout, InputFile file) {
     this.layout = layout;
     this.file = file;
@@ -78,29 +86,73 @@ final class CsvInput {
     int opening = 1 + ShapeColumns.SAMPLED_ROWS;
     Optional<CsvSplitter.Piece> piece = pieces.next(opening, opening);
     piece
-        .map(first -> Reader.of(decode(first.text(), 0, first.text().length)))
-        .ifPresent(first -> parse(first, 0, () -> true, visitor::heading, visitor::row));
+        .map(first -> Reader.of(textOf(first)))
+        .ifPresent(first -> parse(first, 0, (row, _, _) -> visitor.row(row), visitor::heading));
+    Deque<CsvSplitter.Piece> latest = new ArrayDeque<>();
     while (piece.isPresent()) {
+      latest.add(piece.get());
+      while (latest.stream().skip(1).mapToInt(CsvSplitter.Piece::records).sum() >= CsvEnding.MOST_ROWS) {
+        latest.remove();
+      }
       piece = pieces.next(1, Integer.MAX_VALUE);
       piece.ifPresent(next -> visitor.block(new CsvBlock(next, layout, shape, this::rowsOf)));
     }
+    readRest(pieces, latest, visitor);
+  }
+
+  private static String textOf(CsvSplitter.Piece piece) {
+    return decode(piece.text(), 0, piece.text().length);
+  }
+
+  /** The latest pieces are parsed again only if the file lacks its last line end. */
+  private void readRest(CsvSplitter pieces, Deque<CsvSplitter.Piece> latest, RowVisitor visitor) {
     LastCharacter rest = new LastCharacter(decoded(pieces.rest(), UTF_8));
-    parse(rest, pieces.lines(), rest::endsLine, visitor::heading, visitor::row);
+    Queue<String> ends = EvictingQueue.create(CsvEnding.MOST_ROWS);
+    parse(
+        rest,
+        pieces.lines(),
+        (row, fields, isLast) -> {
+          if (!isLast || rest.endsLine()) {
+            ends.add(fields.getLast());
+            visitor.row(row);
+            return;
+          }
+          InputRow doubtful = withoutLineEnd(row, fields, names.size(), shape);
+          if (rest.last != layout.quote() && fields.size() == names.size()) {
+            requireUsualEnd(row, fields.getLast(), latest, ends);
+          }
+          visitor.row(doubtful);
+        },
+        visitor::heading);
+  }
+
+  private void requireUsualEnd(
+      InputRow row, String last, Deque<CsvSplitter.Piece> latest, Queue<String> ends) {
+    List<String> earlier = new ArrayList<>();
+    for (CsvSplitter.Piece piece : latest) {
+      parse(
+          Reader.of(textOf(piece)),
+          piece.linesBefore(),
+          (_, fields, _) -> earlier.add(fields.getLast()),
+          _ -> {});
+    }
+    earlier.addAll(ends);
+    if (CsvEnding.looksCut(last, earlier)) {
+      throw row.cutShort(
+          InputRow.bad(
+              "its last value is shorter than those of the rows before it; if it is whole, add a line end"));
+    }
   }
 
   /** Any thread may call this, for a piece after the first. */
   private List<InputRow> rowsOf(String piece, long linesBefore) {
     List<InputRow> rows = new ArrayList<>();
-    parse(Reader.of(piece), linesBefore, () -> true, _ -> {}, rows::add);
+    parse(Reader.of(piece), linesBefore, (row, _, _) -> rows.add(row), _ -> {});
     return rows;
   }
 
   private void parse(
-      Reader piece,
-      long linesBefore,
-      BooleanSupplier endsLine,
-      Consumer<Heading> headings,
-      Consumer<InputRow> rows) {
+      Reader piece, long linesBefore, RowConsumer rows, Consumer<Heading> headings) {
     try (CsvReader<CsvRecord> reader = open(piece, layout)) {
       Iterator<CsvRecord> records =
           linesBefore == 0 ? readHeader(reader, headings) : reader.iterator();
@@ -110,11 +162,7 @@ final class CsvInput {
         if (names.size() == 1
             || (layout.keepsEmptyRows() && record.getFieldCount() == names.size())
             || !isBlank(record)) {
-          InputRow row = row(record, linesBefore);
-          if (!records.hasNext() && !endsLine.getAsBoolean()) {
-            row = withoutLineEnd(row, fields(record), names.size(), shape);
-          }
-          rows.accept(row);
+          rows.accept(row(record, linesBefore), fields(record), !records.hasNext());
         }
       }
     } catch (CsvParseException e) {
@@ -136,7 +184,12 @@ final class CsvInput {
     if (!all.hasNext()) {
       throw new IllegalArgumentException("it is empty");
     }
-    names = List.copyOf(fields(all.next()));
+    CsvRecord header = all.next();
+    if (names != null) {
+      // The first piece is being parsed again, and other threads may be using the fields.
+      return all;
+    }
+    names = List.copyOf(fields(header));
     shape = ShapeColumns.byName(names, file, layout);
     List<CsvRecord> first =
         ImmutableList.copyOf(Iterators.limit(all, shape.found() ? 0 : ShapeColumns.SAMPLED_ROWS));
