@@ -27,12 +27,14 @@ public record TableWrite(
    *
    * @param numbered the increment of each column that a sequence is to fill, by its position. A
    *     spool counts from 0 in these, unless its rows have ranks
+   * @param smallestHeap in bytes, of the gateway and the workers, each of which a row must fit
    */
   public record Additions(
       RowConstraints constraints,
       Map<Integer, Long> numbered,
       RowIds ids,
-      StoredColumnIds columnIds) {}
+      StoredColumnIds columnIds,
+      long smallestHeap) {}
 
   @Override
   public List<Type> types() {

@@ -183,7 +183,7 @@ public final class TableWriter extends ConcatenatedSource {
 
     void add(Batch given) {
       long[] ranks = hasRanks() ? ((LongVector) given.columns().getLast().flat()).values() : null;
-      Batch rows = checker.finish(numbered(given.select(all), ranks));
+      Batch rows = checker.finish(numbered(given.select(all), ranks), additions::smallestHeap);
       GivenValues.ofSerialColumns(
               additions.constraints().columns(), additions.numbered().keySet(), rows)
           .forEach((column, values) -> givenValues.merge(column, values, GivenValues::merge));

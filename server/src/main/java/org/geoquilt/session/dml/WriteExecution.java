@@ -341,7 +341,8 @@ final class WriteExecution {
                       rules.constraints(),
                       numbering.increments(),
                       each,
-                      changes.table().log().columnIds()));
+                      changes.table().log().columnIds(),
+Math.min(Runtime.getRuntime().maxMemory(), load.smallestWorkerHeap())));
       List<WriteReceipt> receipts = new ArrayList<>();
       long resultRows =
           drain(
