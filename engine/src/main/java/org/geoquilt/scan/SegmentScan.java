@@ -363,13 +363,13 @@ public sealed class SegmentScan permits SecondaryScan {
     return new Batches(wanted);
   }
 
-  /** Returns how many rows make a batch, which is fewer if they have large values. */
+  /** Returns how many rows make a batch, which is fewer if they have many or large values. */
   public int rowsInBatch() {
     long rowBytes = 1;
     for (int column : scan.columns()) {
       rowBytes += column == Scan.ROW_ID ? 0 : segment.meanBytes(column);
     }
-    return Math.clamp(MOST_BYTES / rowBytes, 1, Batch.TARGET_ROWS);
+    return Math.clamp(MOST_BYTES / rowBytes, 1, Batch.targetRows(scan.columns().size()));
   }
 
   /** Gathers rows until a batch is worth handing on, however few of them pass. */

@@ -9,6 +9,9 @@ public record Batch(int size, List<Vector> columns) {
   /** The size that producers aim for: a few columns of it fit a core's cache. */
   public static final int TARGET_ROWS = 4096;
 
+  /** A batch of more than 64 columns has fewer rows, so that it has no more values than this. */
+  private static final int TARGET_VALUES = 64 * TARGET_ROWS;
+
   public Batch {
     columns = List.copyOf(columns);
     for (Vector column : columns) {
@@ -16,6 +19,11 @@ public record Batch(int size, List<Vector> columns) {
         throw new IllegalArgumentException(column.size() + " values for " + size + " rows");
       }
     }
+  }
+
+  /** Returns the size to aim for with so many columns. Even a NULL takes room in its vector. */
+  public static int targetRows(int columns) {
+    return Math.clamp(TARGET_VALUES / Math.max(1, columns), 1, TARGET_ROWS);
   }
 
   /** A batch of boxed rows. */

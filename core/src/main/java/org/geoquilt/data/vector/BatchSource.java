@@ -29,7 +29,7 @@ public interface BatchSource extends AutoCloseable {
 
   /** The rows of a batch of any size, in batches of the usual size. */
   static BatchSource inSlices(Batch rows) {
-    return inSlices(rows.size(), Batch.TARGET_ROWS, rows::slice);
+    return inSlices(rows.size(), Batch.targetRows(rows.columns().size()), rows::slice);
   }
 
   /** Each batch of this source, changed. Closing the result closes this. */

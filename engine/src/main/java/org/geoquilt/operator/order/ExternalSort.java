@@ -77,7 +77,7 @@ public final class ExternalSort extends ConcatenatedSource {
     }
     input.close();
     if (runCount == 0) {
-      return sortHeld(Batch.TARGET_ROWS);
+      return sortHeld(Batch.targetRows(types.size()));
     }
     spill();
     while (unmerged.size() > 2 && !fit(unmerged, LAST_MERGE_SHARE)) {
@@ -130,7 +130,7 @@ public final class ExternalSort extends ConcatenatedSource {
   }
 
   private void spill() {
-    writeRun(sortHeld(RUN_BATCH_ROWS));
+    writeRun(sortHeld(Math.min(RUN_BATCH_ROWS, Batch.targetRows(types.size()))));
   }
 
   private void writeRun(BatchSource sorted) {

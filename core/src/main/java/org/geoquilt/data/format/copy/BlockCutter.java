@@ -73,7 +73,7 @@ final class BlockCutter implements CopyPipeline.Cutter {
     }
     List<Batch> slices = new ArrayList<>();
     for (int from = 0, to = 0; from < bytes.length; from = to) {
-      int last = Math.min(bytes.length, from + Batch.TARGET_ROWS);
+      int last = Math.min(bytes.length, from + Batch.targetRows(all.columns().size()));
       for (long size = 0; to < last && size < LineBatch.FULL_BYTES; to++) {
         size += bytes[to];
       }

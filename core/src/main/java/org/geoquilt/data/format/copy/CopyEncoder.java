@@ -27,6 +27,9 @@ public final class CopyEncoder implements BatchSource {
   /** A block's values take about this much at most, unless it has one row. */
   private static final long BLOCK_BYTES = 1 << 20;
 
+  /** Nor has a block more values than this, since its reader makes room for every NULL. */
+  private static final int BLOCK_VALUES = 1 << 18;
+
   private final BatchSource input;
   private final CopyWriter lines;
   private final List<Type> types;
@@ -102,8 +105,9 @@ public final class CopyEncoder implements BatchSource {
         sizes.add(row -> HeapSize.ofValue(values.get(row)));
       }
     }
+    int mostRows = Math.clamp(BLOCK_VALUES / Math.max(1, types.size()), 1, ColumnBlock.MAX_ROWS);
     int end = first;
-    int last = Math.min(batch.size(), first + ColumnBlock.MAX_ROWS);
+    int last = Math.min(batch.size(), first + mostRows);
     for (long bytes = 0; end < last && bytes < BLOCK_BYTES; end++) {
       for (IntToLongFunction size : sizes) {
         bytes += size.applyAsLong(end);

@@ -85,9 +85,10 @@ public final class CopyReader {
   }
 
   private Batch readBinaryBatch(BinaryRowReader input) throws IOException {
-    ColumnParser[] parsers = newParsers(Batch.TARGET_ROWS);
+    int mostRows = Batch.targetRows(columnCount());
+    ColumnParser[] parsers = newParsers(mostRows);
     int rows = 0;
-    for (long bytes = 0; rows < Batch.TARGET_ROWS && bytes < LineBatch.FULL_BYTES; rows++) {
+    for (long bytes = 0; rows < mostRows && bytes < LineBatch.FULL_BYTES; rows++) {
       int count = input.nextRow();
       if (count == BinaryRowReader.NONE) {
         break;
