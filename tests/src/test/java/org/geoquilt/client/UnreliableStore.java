@@ -29,6 +29,8 @@ final class UnreliableStore implements AutoCloseable {
     SERVED,
     /** It takes effect, and the client is told of an internal error. */
     REPLY_LOST,
+    /** It takes effect, and the reply has a status that is no status. */
+    REPLY_GARBLED,
     DENIED
   }
 
@@ -110,6 +112,7 @@ final class UnreliableStore implements AutoCloseable {
       Reply reply =
           fate == Fate.DENIED ? Reply.error(403, "AccessDenied") : apply(request, body, exchange);
       reply = fate == Fate.REPLY_LOST ? Reply.error(500, "InternalError") : reply;
+      reply = fate == Fate.REPLY_GARBLED ? Reply.error(-1, "") : reply;
       boolean isBare = request.method.equals("HEAD") || reply.body.length == 0;
       exchange.getResponseHeaders().set("ETag", "\"tag\"");
       exchange.sendResponseHeaders(reply.status, isBare ? -1 : reply.body.length);

@@ -75,12 +75,14 @@ public final class S3Objects {
     }
   }
 
+  /** The library throws any kind of exception at a reply that is not HTTP, and all become one. */
   <T> T ask(S3Address address, Function<S3Client, T> request) throws IOException {
+    S3Client s3 = client.get();
     try {
-      return request.apply(client.get());
+      return request.apply(s3);
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(address.toString());
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       String message = address + ": " + e.getMessage() + settings.get().hint();
       boolean isRefused =
           e instanceof S3Exception reply
