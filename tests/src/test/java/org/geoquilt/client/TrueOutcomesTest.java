@@ -1,5 +1,7 @@
 package org.geoquilt.client;
 
+import org.geoquilt.session.SqlClient;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -159,10 +161,37 @@ class TrueOutcomesTest extends RestoreFixture {
     assertThat(backup.resolve("manifest.json")).doesNotExist();
   }
 
-  /** One request loses its reply or is denied, and some or all of the later ones are denied. */
+  /** Each reader's first COPY aborts its transaction with 53200, as large rows would make it. */
+  @Test
+  void testShardThatRunsOutOfMemoryBesideOthersIsReadAgain() throws Exception {
+    sql.run("INSERT INTO nests SELECT generate_series(101, 9000)");
+    AtomicInteger failures = new AtomicInteger(3);
+    try (SnapshotReaders readers =
+        new SnapshotReaders(_ -> withFirstCopyFailing(cluster.connect(), failures), 3)) {
+      new Backup(readers, backup, RowCounter.SILENT).run();
+    }
+    assertThat(failures).hasValue(0);
+    assertThat(Restore.check(BackupFolder.of(backup)).rows()).isEqualTo(9000);
+  }
+
+  private static Connection withFirstCopyFailing(Connection real, AtomicInteger failures) {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    return Reflection.newProxy(
+        Connection.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("unwrap") && !hasFailed.getAndSet(true)) {
+            failures.decrementAndGet();
+            assertThat(new SqlClient(real).failure("SELECT 1 / 0")).isEqualTo("22012");
+            throw new SQLException("out of memory", "53200");
+          }
+          return method.invoke(real, arguments);
+        });
+  }
+
+  /** One request meets a fault, and some or all of the later ones are denied. */
   private void failAtRandom(Random random, int requests) {
     AtomicInteger untilFault = new AtomicInteger(random.nextInt(requests));
-    Fate fault = random.nextInt(3) == 0 ? Fate.DENIED : Fate.REPLY_LOST;
+    Fate fault = Fate.values()[random.nextInt(1, Fate.values().length)];
     int denied = List.of(0, 0, 1, 2, 1000).get(random.nextInt(5));
     store.fates =
         _ -> {

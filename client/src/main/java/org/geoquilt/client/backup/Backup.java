@@ -272,20 +272,22 @@ public final class Backup {
         new Manifest.Rows[Math.clamp(rows / LEAST_ROWS_A_FILE, 1, readers.count())];
     int first = nextFile;
     nextFile += files.length;
+    String sql = "COPY " + source + " TO STDOUT (FORMAT backup_columns)";
+    ShardTurns turns = new ShardTurns();
     readers.inShards(
         query,
         files.length,
         (number, reader) -> {
           String file = (first + number) + ".copy.zst";
-          CopyOut copy =
-              reader
-                  .unwrap(PGConnection.class)
-                  .getCopyAPI()
-                  .copyOut("COPY " + source + " TO STDOUT (FORMAT backup_columns)");
-          String sha256 = write(copy, file);
-          files[number] =
-              new Manifest.Rows(
-                  table, file, copy.getHandledRowCount(), sha256, RowEncoding.COLUMNS, kind);
+          turns.run(
+              reader,
+              () -> {
+                CopyOut copy = reader.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
+                String sha256 = write(copy, file);
+                files[number] =
+                    new Manifest.Rows(
+                        table, file, copy.getHandledRowCount(), sha256, RowEncoding.COLUMNS, kind);
+              });
         });
     long saved = Stream.of(files).mapToLong(Manifest.Rows::count).sum();
     if (saved != rows) {
