@@ -1,5 +1,7 @@
 package org.geoquilt.client;
 
+import org.geoquilt.session.SqlClient;
+import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -114,5 +116,65 @@ class FurtherShapesTest extends FileCases {
 
     String ofEarlierRelease = Files.readString(file).replace("SRID=4326;", "");
     assertRefused(WITH_FOOTPRINT, ofEarlierRelease, "--from-srid");
+  }
+
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet", "geojson"})
+  void testSecondColumnWithAUsualNameKeepsItsOwnShapes(String extension) throws Exception {
+    String columns = "id int, entrance geometry(Point, 4326), geom geometry(Point, 4326)";
+    String shapes = "ST_AsText(entrance), ST_AsText(geom)";
+    assertThat(loaded(columns, "id,geom\n1,POINT(1 2)\n", shapes)).containsExactly("|POINT(1 2)");
+
+    analyst.run("UPDATE t SET entrance = 'POINT(5 5)'");
+    Path export = workspace.export("TABLE t", "t." + extension);
+    assertThat(loaded(columns, NO_HINTS, shapes, export)).containsExactly("POINT(5 5)|POINT(1 2)");
+    assertThat(select("row_to_json(t)::text")).singleElement().asString().doesNotContain("geom_2");
+  }
+
+  @Test
+  void testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat() throws Exception {
+    String columns = "pickup geometry(Point, 4326), dropoff geometry(Point, 4326)";
+    String shapes = "ST_AsText(pickup), ST_AsText(dropoff)";
+    assertThat(loaded(columns, "dropoff_lon,dropoff_lat\n1,2\n", shapes))
+        .containsExactly("|POINT(1 2)");
+
+    Path file = workspace.directory().resolve("ends.gpkg");
+    try (SqlClient database = new SqlClient(DriverManager.getConnection("jdbc:sqlite:" + file))) {
+      database.run("CREATE TABLE gpkg_contents AS SELECT 'ends' table_name, 'features' data_type");
+      database.run(
+          "CREATE TABLE gpkg_geometry_columns AS SELECT 'ends' table_name, 'Dropoff' column_name, 0 srs_id");
+      database.run(
+          "CREATE TABLE gpkg_spatial_ref_sys (srs_id, organization, organization_coordsys_id, definition)");
+      database.run(
+          "CREATE TABLE ends AS SELECT x'47500001000000000101000000000000000000F03F0000000000000040' Dropoff");
+    }
+    assertThat(loaded(columns, NO_HINTS, shapes, file)).containsExactly("|POINT(1 2)");
+  }
+
+  @Test
+  void testGeneratedGeometryLeavesAFurtherColumnToItsOwnField() throws Exception {
+    String columns =
+        "lon float8, lat float8, geom geometry GENERATED ALWAYS AS (ST_Point(lon, lat, 4326)) STORED,"
+            + " nest geometry(Point, 4326)";
+    String shapes = "ST_AsText(geom), ST_AsText(nest)";
+    assertThat(loaded(columns, "lon,lat\n2,3\n", shapes)).containsExactly("POINT(2 3)|");
+    assertThat(loaded(columns, "lon,lat,nest\n2,3,POINT(4 5)\n", shapes))
+        .containsExactly("POINT(2 3)|POINT(4 5)");
+    assertThat(loaded(columns, "nest\nPOINT(4 5)\n", shapes))
+        .containsExactly("|POINT(4 5)");
+    assertRefused(columns, "wkt\nPOINT(4 5)\n", "no column for one");
+  }
+
+  @Test
+  void testGeometryGoesToTheColumnThatAGeneratedOneIsMadeOf() throws Exception {
+    String columns =
+        "middle geometry GENERATED ALWAYS AS (ST_Centroid(outline)) STORED, gate geometry, outline geometry";
+    assertThat(
+            loaded(
+                columns,
+                "wkt\n\"LINESTRING(0 0,2 2)\"\n",
+                "ST_AsText(middle), gate, ST_AsText(outline)"))
+        .containsExactly("POINT(1 1)||LINESTRING(0 0,2 2)");
   }
 }

@@ -1,5 +1,8 @@
 package org.geoquilt.client.load;
 
+import org.geoquilt.client.read.InputFile;
+import com.google.common.collect.Sets;
+import java.util.Collections;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -38,12 +41,15 @@ final class ColumnNaming {
   /** By a column's name, the field that it was made for, as far as that is known. */
   private final Map<String, String> fields;
 
+  /** The columns that were made for a field, and whose own names are those of no known field. */
+  private final Set<String> displaced;
+
   /** The new columns that share their usual name with another, so that order gave them theirs. */
   private final Set<String> namesakes = new HashSet<>();
 
   /** The table's geometry takes no field. */
   ColumnNaming(TargetColumns columns) {
-    int tiled = Column.drawnAmong(columns.all());
+    int tiled = columns.drawn();
     existing =
         IntStream.range(0, columns.all().size())
             .filter(at -> at != tiled)
@@ -52,10 +58,24 @@ final class ColumnNaming {
     fields = new LinkedHashMap<>(columns.fields());
     Iterator<Field> counted = counted(fields.values()).iterator();
     fields.keySet().forEach(column -> given.put(counted.next(), column));
+    displaced = Set.copyOf(Sets.difference(fields.keySet(), Set.copyOf(fields.values())));
   }
 
-  OfFile nextFile() {
-    return new OfFile();
+  OfFile nextFile(InputFile file) {
+    return new OfFile(!displaced.isEmpty() && hasTablesOwnNames(file.wholeHeading().fields()));
+  }
+
+  /**
+   * Whether a file, as an export does, names the columns and not the fields that they were made
+   * for. It does if all its names are columns, and one of them was made up for another field and is
+   * itself no field that the table knows. That is decided once for a whole file, so that no field
+   * changes its column from one GeoJSON feature to the next.
+   */
+  private boolean hasTablesOwnNames(List<Column> heading) {
+    Set<String> names = heading.stream().map(Column::name).collect(Collectors.toSet());
+    return names.size() == heading.size()
+        && existing.containsAll(names)
+        && !Collections.disjoint(names, displaced);
   }
 
   /**
@@ -113,29 +133,25 @@ final class ColumnNaming {
     return counted;
   }
 
-  /** The names in one file, for one thread. */
+  /** The names in one file, for one thread. No two of its fields ever get the same. */
   final class OfFile {
     private final Map<String, Field> owners = new HashMap<>();
+    private final boolean hasTablesOwnNames;
+
+    private OfFile(boolean hasTablesOwnNames) {
+      this.hasTablesOwnNames = hasTablesOwnNames;
+    }
 
     List<String> of(List<Column> heading) {
-      List<Field> own = counted(heading.stream().map(Column::name).toList());
+      List<String> spelt = heading.stream().map(Column::name).toList();
+      if (hasTablesOwnNames) {
+        return spelt;
+      }
+      List<Field> own = counted(spelt);
       synchronized (ColumnNaming.this) {
-        List<String> spelt = Lists.transform(own, Field::name);
-        if (own.stream().anyMatch(field -> isDisplacedTo(field, spelt))
-            && existing.containsAll(spelt)) {
-          return spelt;
-        }
         own.stream().filter(given::containsKey).forEach(this::claim);
         return own.stream().map(this::claim).toList();
       }
-    }
-
-    /**
-     * A file that has both "id" and the "id_2" which was made for it uses the table's own names.
-     */
-    private boolean isDisplacedTo(Field field, List<String> names) {
-      String column = given.getOrDefault(field, field.name());
-      return !column.equals(field.name()) && names.contains(column);
     }
 
     private String claim(Field field) {
@@ -178,7 +194,7 @@ final class ColumnNaming {
     private boolean isFree(String name, String field) {
       String meaning = lostMeaning(field);
       String known = lostMeaning(fields.getOrDefault(name, ""));
-      return !name.equals(GEOMETRY)
+      return (!name.equals(GEOMETRY) || existing.contains(name))
           && !owners.containsKey(name)
           && (meaning.isEmpty() || known.isEmpty() || known.equals(meaning));
     }

@@ -61,7 +61,7 @@ public final class FileRowSource implements RowSource {
   /** In the order of the files, and not in that in which the writers come to them. */
   private void nameFields(InputFile file) {
     try {
-      naming.nextFile().of(file.firstHeading().fields());
+      naming.nextFile(file).of(file.firstHeading().fields());
     } catch (IllegalArgumentException _) {
       // Its writer reports it, and the other shares are stored.
     }
@@ -127,7 +127,7 @@ public final class FileRowSource implements RowSource {
           for (InputFile file : files(shares.indexOf(some.get(number)))) {
             // A sample is sent in one COPY, so each of its rows fills every column.
             samples[number].read(
-                file, new RowFitter(load, file, TargetColumns.plain(columns.all()), naming));
+                file, new RowFitter(load, file, columns.withoutDefaults(), naming));
           }
         });
     return new Forecast(

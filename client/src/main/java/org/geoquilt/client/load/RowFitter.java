@@ -1,5 +1,6 @@
 package org.geoquilt.client.load;
 
+import com.google.common.collect.Iterables;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
@@ -68,16 +69,11 @@ final class RowFitter {
     this.file = file;
     columns = target.all();
     defaulted = target.defaulted();
-    namesInFile = Suppliers.memoize(() -> naming.nextFile().of(file.wholeHeading().fields()));
+    namesInFile = Suppliers.memoize(() -> naming.nextFile(file).of(file.wholeHeading().fields()));
     modifiers = columns.stream().map(TypeModifierText::parse).toList();
-    tiled = Column.drawnAmong(columns);
-    for (int at = 0; at < columns.size(); at++) {
-      if (at != tiled) {
-        positions.put(columns.get(at).name(), at);
-      }
-    }
+    tiled = target.drawn();
     this.naming = naming;
-    names = naming.nextFile();
+    names = naming.nextFile(file);
     spellings = file.spellings();
     hints = file.hints();
     round = file.hints().values().round();
@@ -96,6 +92,16 @@ final class RowFitter {
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
     List<String> ownNames = names.of(heading.fields());
+    int namesake = furtherColumnOfGeometry(ownNames);
+    // A shape that is named after another spatial column belongs only there. The first spatial
+    // column is then filled by name, like any other.
+    int first = namesake < 0 ? tiled : namesake;
+    positions.clear();
+    for (int at = 0; at < columns.size(); at++) {
+      if (at != first) {
+        positions.put(columns.get(at).name(), at);
+      }
+    }
     int[] own =
         IntStream.range(0, ownNames.size()).map(at -> position(ownNames.get(at), at)).toArray();
     int[] also =
@@ -103,18 +109,11 @@ final class RowFitter {
             .mapToInt(field -> positions.getOrDefault(naming.usual(field.name()), -1))
             .map(at -> Ints.contains(own, at) ? -1 : at)
             .toArray();
-    if (tiled < 0 && Ints.contains(also, -1)) {
+    if (first < 0 && Ints.contains(also, -1)) {
       throw noSpatialColumn();
     }
     targets = Ints.concat(own, also);
     sources = IntStream.range(0, columns.size()).map(at -> Ints.indexOf(targets, at)).toArray();
-    // A shape that is named after another spatial column belongs only there.
-    boolean isElsewhere =
-        also.length == 1
-            && also[0] >= 0
-            && columns.get(also[0]).type().isSpatial()
-            && !hints.callsGeometry(heading.geometryFields().getFirst().name());
-    int first = isElsewhere ? -1 : tiled;
     shaped =
         IntStream.concat(IntStream.of(first), IntStream.of(also))
             .filter(at -> at >= 0 && columns.get(at).type().isSpatial())
@@ -124,6 +123,19 @@ final class RowFitter {
             .filter(at -> sources[at] >= 0 || at == first || !isLeftToTable(columns.get(at)))
             .boxed()
             .toList();
+  }
+
+  /**
+   * Returns the spatial column that the geometry is named after, or -1. With {@code --wkt} the user
+   * has called it the geometry, whatever its name.
+   */
+  private int furtherColumnOfGeometry(List<String> ownNames) {
+    return heading
+        .geometryName()
+        .map(naming::usual)
+        .filter(name -> hints.wkt() == null && !ownNames.contains(name))
+        .map(name -> Iterables.indexOf(columns, each -> each.type().isSpatial() && each.name().equals(name)))
+        .orElse(-1);
   }
 
   /** Whether a column that the latest heading lacks gets a serial number or its default. */
@@ -196,8 +208,9 @@ final class RowFitter {
   String[] fit(InputRow row) {
     requireWhole(row);
     boolean isFeature = heading.located() && heading.geometryFields().isEmpty();
-    Geometry shape = tiled < 0 && !isFeature && !row.values().isEmpty() ? null : row.shape().get();
-    if (tiled < 0 && shape != null) {
+    boolean isUnused = shaped.length == 0;
+    Geometry shape = isUnused && !isFeature && !row.values().isEmpty() ? null : row.shape().get();
+    if (isUnused && shape != null) {
       throw noSpatialColumn();
     }
     for (int field = 0; field < heading.fields().size(); field++) {

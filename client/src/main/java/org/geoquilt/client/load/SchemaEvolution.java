@@ -120,7 +120,7 @@ final class SchemaEvolution {
   private void examine(InputFile file) {
     Heading heading = file.wholeHeading();
     List<String> names = new ArrayList<>();
-    file.blame(() -> names.addAll(naming.nextFile().of(heading.fields())));
+    file.blame(() -> names.addAll(naming.nextFile(file).of(heading.fields())));
     Optional<String> added =
         IntStream.range(0, names.size())
             .filter(at -> !heading.field(at).name().isBlank())

@@ -106,7 +106,7 @@ final class SchemaInference implements ParallelRowReader.Stages<SchemaInference.
     ofAll = new ColumnNaming(existing);
     for (InputFile next : files) {
       file = next;
-      naming = ofAll.nextFile();
+      naming = ofAll.nextFile(file);
       ParallelRowReader.read(file, stages.apply(file));
     }
     if (!unusedTextColumns.isEmpty()) {

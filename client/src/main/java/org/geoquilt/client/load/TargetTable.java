@@ -1,5 +1,7 @@
 package org.geoquilt.client.load;
 
+import org.geoquilt.client.TextResults;
+import com.google.common.collect.Iterables;
 import com.google.common.base.Strings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -29,13 +31,17 @@ record TargetTable(Connection connection, String name) {
       """
       SELECT a.attname, format_type(a.atttypid, a.atttypmod), a.attnotnull,
         pg_get_serial_sequence(quote_ident(n.nspname) || '.' || quote_ident(c.relname), a.attname) IS NOT NULL,
-        a.atthasdef, col_description(c.oid, a.attnum)
+        a.atthasdef, col_description(c.oid, a.attnum), a.attgenerated <> ''
       FROM pg_attribute a
       JOIN pg_class c ON c.oid = a.attrelid
       JOIN pg_namespace n ON n.oid = c.relnamespace
       WHERE n.nspname = ? AND c.relname = ? AND c.relkind NOT IN ('i', 'S')
-        AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = ''
+        AND a.attnum > 0 AND NOT a.attisdropped
       ORDER BY a.attnum""";
+  private static final String FORMULA =
+      """
+      SELECT generation_expression FROM information_schema.columns
+      WHERE table_schema = %s AND table_name = %s AND column_name = %s""";
   private static final String GRANTEES =
       """
       SELECT DISTINCT grantee FROM information_schema.table_privileges
@@ -60,8 +66,17 @@ record TargetTable(Connection connection, String name) {
       List<Column> columns = new ArrayList<>();
       Set<String> defaulted = new HashSet<>();
       Map<String, String> fields = new LinkedHashMap<>();
+      String generatedGeometry = null;
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
+          if (rows.getBoolean(7)) {
+            boolean isFirstSpatial =
+                generatedGeometry == null
+                    && Column.drawnAmong(columns) < 0
+                    && rows.getString(2).matches("(geometry|geography)(\\(.*\\))?");
+            generatedGeometry = isFirstSpatial ? rows.getString(1) : generatedGeometry;
+            continue;
+          }
           columns.add(
               column(rows.getString(1), rows.getString(2), rows.getBoolean(3))
                   .numbered(rows.getBoolean(4)));
@@ -74,8 +89,37 @@ record TargetTable(Connection connection, String name) {
           }
         }
       }
-      return new TargetColumns(columns, defaulted, fields);
+      int drawn =
+          generatedGeometry == null
+              ? Column.drawnAmong(columns)
+              : sourceOf(generatedGeometry, columns);
+      return new TargetColumns(columns, defaulted, fields, drawn);
     }
+  }
+
+  /**
+   * A generated first spatial column takes no values. A file's geometry then goes to the spatial
+   * column that its formula reads, as for a centroid. If there is none, as for a point that is made
+   * of two numbers, this returns -1: any other spatial column means something else.
+   */
+  private int sourceOf(String generated, List<Column> columns) throws SQLException {
+    ListedName parts = ListedName.parse(name);
+    String formula =
+        String.join(
+            " ",
+            TextResults.values(
+                connection,
+                FORMULA.formatted(
+                    Quoting.literal(parts.schemaOrPublic()),
+                    Quoting.literal(parts.name()),
+                    Quoting.literal(generated))));
+    return Iterables.indexOf(
+        columns, column -> column.type().isSpatial() && mentions(formula, column.name()));
+  }
+
+  private static boolean mentions(String formula, String column) {
+    String spelt = Pattern.quote(column.replace("\"", "\"\""));
+    return Pattern.compile("(?i)(?<![\\w:'])" + spelt + "(?![\\w('])").matcher(formula).find();
   }
 
   /** Notes in the comment of each named column which field it was made for. */

@@ -118,7 +118,7 @@ final class GeoPackageInput {
         fields.add(new Column(columns.getColumnName(at), typeOf(columns.getColumnTypeName(at))));
       }
     }
-    visitor.heading(new Heading(fields, List.of(), geometry > 0, null, null));
+    visitor.heading(new Heading(fields, List.of(), geometry > 0, null, layer.geometry, null));
     for (long count = 1; rows.next(); count++) {
       List<Object> stored = new ArrayList<>(width);
       for (int at = 1; at <= width; at++) {

@@ -1,5 +1,7 @@
 package org.geoquilt.client.read;
 
+import com.google.common.base.Strings;
+import java.util.Optional;
 import java.util.List;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
@@ -12,6 +14,7 @@ import org.geoquilt.data.type.Type;
  * @param geometryFields the fields that the geometry is made of. Their values come last in each row
  * @param located whether the file has a geometry
  * @param doubt why a file without a geometry may be meant to have one; or null
+ * @param shapeName what a file of features calls its geometry; or null
  * @param csv how a CSV file is laid out; null for other formats
  */
 public record Heading(
@@ -19,11 +22,12 @@ public record Heading(
     List<Column> geometryFields,
     boolean located,
     String doubt,
+    String shapeName,
     CsvLayout csv) {
 
   /** For a format whose features have a geometry beside their fields. */
   static Heading ofFeatures(List<Column> fields) {
-    return new Heading(fields, List.of(), true, null, null);
+    return new Heading(fields, List.of(), true, null, null, null);
   }
 
   /** GEOGRAPHY if the file declares spherical edges, GEOMETRY if planar ones, and else UNKNOWN. */
@@ -31,6 +35,18 @@ public record Heading(
     return geometryFields.size() == 1 && geometryFields.getFirst().type().isSpatial()
         ? geometryFields.getFirst().type()
         : Type.UNKNOWN;
+  }
+
+  /**
+   * Returns what the file calls its geometry: {@code dropoff} for a column of that name, and for
+   * {@code dropoff_lon} with {@code dropoff_lat}.
+   */
+  public Optional<String> geometryName() {
+    if (geometryFields.size() < 2) {
+      return geometryFields.stream().map(Column::name).findAny().or(() -> Optional.ofNullable(shapeName));
+    }
+    String shared = Strings.commonPrefix(geometryFields.getFirst().name(), geometryFields.getLast().name());
+    return Optional.of(shared.replaceFirst("(^|[-_. ]+)\\p{L}*$", "")).filter(name -> !name.isEmpty());
   }
 
   /** The field of a row's value. */

@@ -149,11 +149,6 @@ public record InputOptions(
     return Stream.of(wkt, longitude, latitude).filter(Objects::nonNull).toList();
   }
 
-  /** Whether the user or its usual name says that a field is the geometry, and not just a shape. */
-  public boolean callsGeometry(String field) {
-    return wkt != null || !GeometryNames.shapes(List.of(field)).isEmpty();
-  }
-
   /** The SRID of a file that must be in longitude and latitude unless the user says otherwise. */
   int sridOrLonLat() {
     return srid == null ? Geometries.WGS_84 : srid;

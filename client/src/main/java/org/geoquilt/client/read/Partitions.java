@@ -92,7 +92,7 @@ final class Partitions {
               fields.build(),
               heading.geometryFields(),
               heading.located(),
-              heading.doubt(),
+              heading.doubt(), heading.shapeName(),
               heading.csv()));
     }
 

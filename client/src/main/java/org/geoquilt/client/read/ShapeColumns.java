@@ -122,7 +122,7 @@ public record ShapeColumns(
                     + " --latitude or --wkt (and another system with --from-srid), or give --no-geometry")
                 .formatted(suspects);
     return new Heading(
-        others(columns), positions.stream().map(columns::get).toList(), found(), doubt, csv);
+        others(columns), positions.stream().map(columns::get).toList(), found(), doubt, null, csv);
   }
 
   InputRow row(String place, List<String> values, Supplier<String> original) {
