@@ -12,6 +12,7 @@ import org.geoquilt.data.format.Quoting;
 /**
  * Synchronised snapshots, as in a parallel {@code pg_dump}: read-only transactions, through one
  * gateway after another, that see the same snapshot. Each reads its own shard of a result.
+ * They have their {@link OwnSettings} from their first statement on.
  */
 public final class SnapshotReaders implements AutoCloseable {
   /** What the reader of a number, from 0, does. */
@@ -19,7 +20,6 @@ public final class SnapshotReaders implements AutoCloseable {
     void run(int number, Connection reader) throws IOException, SQLException;
   }
 
-  /** A role's default may be a shard. */
   private static final String WHOLE_RESULTS = "SET LOCAL geoquilt.result_shard = ''";
 
   private final List<Connection> readers = new ArrayList<>();
@@ -49,17 +49,8 @@ public final class SnapshotReaders implements AutoCloseable {
     reader.setAutoCommit(false);
     reader.setReadOnly(true);
     execute(reader, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-    execute(reader, WHOLE_RESULTS);
-    // Each waits for the others.
-    execute(reader, "SET LOCAL idle_in_transaction_session_timeout = 0");
+    OwnSettings.apply(reader);
     return reader;
-  }
-
-  /** Whatever their role's default is, the readers' statements may then take as long as needed. */
-  public void liftStatementTimeout() throws SQLException {
-    for (Connection reader : readers) {
-      execute(reader, "SET LOCAL statement_timeout = 0");
-    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.geoquilt.client;
 
+import org.geoquilt.client.backup.SavedLabel;
+import org.geoquilt.client.backup.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -281,6 +283,34 @@ class FaithfulRestoreTest extends RestoreFixture {
     } finally {
       sql.run("ALTER ROLE ALL RESET ALL");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "geoquilt.as_of = 'season'",
+        "standard_conforming_strings = off",
+        "search_path = pg_temp",
+        "default_transaction_isolation = 'repeatable read'"
+      })
+  void testDefaultOfAllRolesChangesNeitherABackupNorItsRestore(String setting) throws Exception {
+    String label = "after " + setting.replaceAll(" .*", "");
+    sql.run("CREATE TABLE t (n text DEFAULT 'a\\b')");
+    sql.run("CALL system.create_snapshot('season')");
+    try (SqlClient feed = new SqlClient(cluster.connect())) {
+      feed.run("SET geoquilt.load_label = '" + label + "'");
+      feed.run("INSERT INTO t DEFAULT VALUES");
+    }
+    sql.run("ALTER ROLE ALL SET " + setting);
+    try {
+      List<String> before = trip.contents();
+      trip.run(backup);
+      assertThat(trip.contents()).isEqualTo(before);
+    } finally {
+      sql.run("ALTER ROLE ALL RESET ALL");
+      sql.run("CALL system.release_snapshot('season')");
+    }
+    assertThat(Manifest.verified(backup).labels()).extracting(SavedLabel::label).contains(label);
   }
 
   @Test

@@ -87,13 +87,11 @@ public final class Backup {
    */
   public Manifest run(boolean withSnapshots, Optional<BackupFolder> since, Consumer<String> remarks)
       throws IOException, SQLException, InterruptedException {
-    readers.liftStatementTimeout();
     Connection connection = readers.first();
     long snapshot =
         Long.parseLong(TextResults.values(connection, "TABLE system.snapshot").getFirst());
     String taken = Instant.now().toString();
     requireThisRelease();
-    readers.readAsOf("");
     List<Manifest.Definition> definitions = definitions();
     List<SavedLabel> labels = SavedLabel.readAll(connection, snapshot);
     List<List<String>> audit = SavedAudit.read(connection);

@@ -1,5 +1,6 @@
 package org.geoquilt.client.backup;
 
+import org.geoquilt.client.OwnSettings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -34,13 +35,6 @@ import org.geoquilt.client.load.BulkLoad;
  * @param remarks told of whatever does not come back as it was
  */
 public record Restore(Connection connection, BackupFolder folder, Consumer<String> remarks) {
-
-  /** The defaults of roles, which an earlier attempt may have restored, must not stop it. */
-  private static final String OWN_SETTINGS =
-      "SET default_transaction_read_only = off; SET statement_timeout = 0;"
-          + " SET idle_in_transaction_session_timeout = 0; SET geoquilt.result_shard = '';"
-          + " SET geoquilt.as_of = ''; SET search_path = public;"
-          + " SET idle_session_timeout = 0; SET lock_timeout = 0; SET client_min_messages = notice";
 
   /** A function may be left out or exist already, so its comment comes as late as its rights do. */
   private static final String FUNCTION_COMMENT = "function comment";
@@ -83,9 +77,7 @@ public record Restore(Connection connection, BackupFolder folder, Consumer<Strin
       throw new IllegalArgumentException(
           "only a full restore changes labels, so --table and --snapshot take no --stored or --lost");
     }
-    try (Statement settings = connection.createStatement()) {
-      settings.execute(OWN_SETTINGS);
-    }
+    OwnSettings.apply(connection);
     BackupChain chain = new BackupChain(folder).verified();
     Manifest backup = selection.versionIn(chain.manifest());
     Manifest manifest =
