@@ -301,6 +301,12 @@ final class SecondaryIndex implements Segment {
     return base().meanBytes(other);
   }
 
+  /** Its rows are not adjacent in the base, so this is only an estimate. */
+  @Override
+  public long bytesBetween(int other, int from, int to) {
+    return meanBytes(other) * (to - from);
+  }
+
   @Override
   public MemorySegment wkb(int row) {
     throw noShapes();

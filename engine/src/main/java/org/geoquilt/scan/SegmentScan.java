@@ -34,6 +34,9 @@ public sealed class SegmentScan permits SecondaryScan {
   /** A batch ends once its shapes or its texts are this large, since all may be decoded at once. */
   private static final long MOST_BYTES = 1 << 20;
 
+  /** Sizes are uneven, so a step whose rows have more than this is shortened. */
+  private static final long MOST_BYTES_OF_A_STEP = 8 * MOST_BYTES;
+
   /** A search of boxes ends at nodes with about so many rows that pass, or else so many runs. */
   private static final int ROWS_A_TEST = 8;
 
@@ -378,9 +381,33 @@ public sealed class SegmentScan permits SecondaryScan {
     private final IntArrayList rows = new IntArrayList();
     private final int mostRows;
 
+    /** The columns that have enough bytes in all to make a step too large. */
+    private final int[] heavy;
+
     Batches(RowRanges unread) {
       this.unread = unread;
       mostRows = rowsInBatch();
+      heavy =
+          scan.columns().stream()
+              .mapToInt(column -> column)
+              .filter(column -> column != Scan.ROW_ID)
+              .filter(column -> (segment.meanBytes(column) + 1) * segment.rows() > MOST_BYTES)
+              .toArray();
+    }
+
+    /** Returns the end of a step that takes at least one row, and at most those before this. */
+    private int endOfStep(int from, int latest) {
+      return latest - from <= 1 || bytesOf(from, latest) <= MOST_BYTES_OF_A_STEP
+          ? latest
+          : endOfStep(from, (from + latest) >>> 1);
+    }
+
+    private long bytesOf(int from, int to) {
+      long bytes = 0;
+      for (int column : heavy) {
+        bytes += segment.bytesBetween(column, from, to);
+      }
+      return bytes;
     }
 
     @Override
@@ -392,9 +419,10 @@ public sealed class SegmentScan permits SecondaryScan {
       rows.clear();
       filter().adapt();
       long shapeBytes = 0;
-      while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES) {
+      long bytes = 0;
+      while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES && bytes <= MOST_BYTES_OF_A_STEP) {
         int from = unread.first();
-        int to = from + Math.min(unread.firstEnd() - from, mostRows);
+        int to = endOfStep(from, from + Math.min(unread.firstEnd() - from, mostRows));
         context.trace().at(segment, (from + to) >>> 1);
         int count = selectPacked(from, to);
         if (!segment.onlyPoints() && scan.columns().contains(segment.tiledColumn())) {
@@ -404,6 +432,7 @@ public sealed class SegmentScan permits SecondaryScan {
           }
           to = count < passed ? selected[count] : to;
         }
+        bytes += count == 0 ? 0 : bytesOf(from, to) * count / (to - from);
         rows.addElements(rows.size(), selected, 0, count);
         unread.dropBefore(to);
       }

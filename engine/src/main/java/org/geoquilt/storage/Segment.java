@@ -166,6 +166,12 @@ public interface Segment {
    */
   long meanBytes(int column);
 
+  /**
+   * What the rows [from, to) add to a read of a column, as {@link #meanBytes} counts it. It takes
+   * constant time.
+   */
+  long bytesBetween(int column, int from, int to);
+
   /** The fragments of a {@link SpatialForm#GIANT} whose cells meet the coverage, in key order. */
   List<Fragment> fragments(int row);
 

@@ -1,5 +1,7 @@
 package org.geoquilt.scan;
 
+import org.geoquilt.data.vector.HeapSize;
+import com.google.common.collect.ImmutableList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
@@ -97,6 +99,23 @@ class KeyLookupTest {
       assertThat(countCandidates(equalTo(8L))).isEqualTo(50_000);
     }
     assertThat(cache.bytes()).isLessThan(1000);
+  }
+
+  /** The mean size of a column says nothing of a run of large values among small ones. */
+  @Test
+  void testScanOfUnevenValuesHasNoHugeBatch() {
+    int rows = 200_000;
+    int[] rowsOfIds = new int[rows];
+    storeColumn(Type.TEXT, rows, id -> "" + id);
+    IntStream.range(0, rows).forEach(row -> rowsOfIds[(int) segment.rowId(row)] = row);
+    String large = "x".repeat(1 << 20);
+    storeColumn(Type.TEXT, rows, id -> rowsOfIds[(int) id / 2] < 40 ? id + large : "" + id);
+
+    SegmentScan scan = scan(Expr.TRUE);
+    List<int[]> batches = ImmutableList.copyOf(scan.passing(scan.atHome(KeyRanges.ALL, List.of())));
+    assertThat(batches.stream().flatMapToInt(IntStream::of).toArray())
+        .isEqualTo(IntStream.range(0, rows).toArray());
+    assertThat(batches).allMatch(batch -> HeapSize.of(scan.batch(batch, KeyRanges.ALL)) < 17 << 20);
   }
 
   private void checkFewRowsAreRead(Type type, int rows, LongFunction<Object> value) {

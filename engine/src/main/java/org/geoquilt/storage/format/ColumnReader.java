@@ -73,6 +73,10 @@ final class ColumnReader {
     return type.storage() == Type.Storage.OBJECT && objects.ids() == null ? objects.bytes() : 0;
   }
 
+  long bytesBetween(int from, int to) {
+    return heldBytes() == 0 ? 0 : objects.bytesBetween(from, to);
+  }
+
   /** Null if no row can be NULL. */
   private boolean[] readNulls(RowSelection selection) {
     if (!selection.padded() && nulls.greatest() == 0) {

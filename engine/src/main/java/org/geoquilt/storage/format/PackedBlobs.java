@@ -220,7 +220,12 @@ final class PackedBlobs implements Blobs {
       least = Math.min(least, row & Integer.MAX_VALUE);
       greatest = Math.max(greatest, row);
     }
-    return greatest < 0 ? 0 : starts.get(greatest + 1) - starts.get(least);
+    return greatest < 0 ? 0 : bytesBetween(least, greatest + 1);
+  }
+
+  /** Of the rows [from, to), which must not be in a dictionary. */
+  long bytesBetween(int from, int to) {
+    return starts.get(to) - starts.get(from);
   }
 
   private UnreadValue unread(Type type, int row) {

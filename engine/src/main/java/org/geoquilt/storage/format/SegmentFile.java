@@ -465,6 +465,11 @@ public final class SegmentFile implements Segment {
   }
 
   @Override
+  public long bytesBetween(int column, int from, int to) {
+    return column == placing ? 0 : columnAt(column).bytesBetween(from, to);
+  }
+
+  @Override
   public long rasterBytes(int row) {
     return placing == Scan.HULL ? blobs[SegmentFields.objects(schema.tiled())].length(row) : 0;
   }

@@ -315,6 +315,11 @@ final class Stratum implements Segment {
   }
 
   @Override
+  public long bytesBetween(int column, int from, int to) {
+    return file.bytesBetween(column, from, to);
+  }
+
+  @Override
   public List<Fragment> fragments(int row) {
     return file.fragments(row);
   }
