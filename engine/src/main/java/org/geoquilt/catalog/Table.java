@@ -26,6 +26,8 @@ import org.geoquilt.storage.layer.ChangeLog;
  * @param pending the parts that a transaction has added, and not yet committed
  * @param deletions how many commits have deleted from it, by which two of them see their conflict
  * @param keyWrites how many commits have written values of a key that a client chose
+ * @param copiedAt the version at which its storage took the place of an earlier one, whose counts
+ *     it does not continue; 0 if it is the first, or if release 0.5 or earlier made the copy
  * @param statistics for the optimiser alone, so tasks do not carry them
  */
 public record Table(
@@ -38,6 +40,7 @@ public record Table(
     List<Part> pending,
     long deletions,
     long keyWrites,
+    long copiedAt,
     TableStatistics statistics)
     implements Relation {
   /**
@@ -72,6 +75,7 @@ public record Table(
         pending,
         0,
         0,
+        0,
         TableStatistics.NONE);
   }
 
@@ -104,7 +108,7 @@ public record Table(
 
   private Table withRows(CommittedRows stored, List<Part> own) {
     return new Table(
-        id, identity, columns, columnIds, rules, stored, own, deletions, keyWrites, statistics);
+        id, identity, columns, columnIds, rules, stored, own, deletions, keyWrites, copiedAt, statistics);
   }
 
   /** Only the rows that commits have added since an earlier state of the table. */
@@ -150,7 +154,7 @@ public record Table(
 
   public Table withStatistics(TableStatistics others) {
     return new Table(
-        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, others);
+        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, copiedAt, others);
   }
 
   public Table withRules(List<TableRule> others) {
@@ -176,7 +180,7 @@ public record Table(
         committed,
         pending,
         deletions,
-        keyWrites,
+        keyWrites, copiedAt,
         statistics);
   }
 
@@ -200,7 +204,7 @@ public record Table(
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {
-    return new Table(id, as, shape, ids, all, committed, pending, deletions, keyWrites, statistics);
+    return new Table(id, as, shape, ids, all, committed, pending, deletions, keyWrites, copiedAt, statistics);
   }
 
   /** The id of the column of this name. Fails with 42703 if there is none. */
@@ -352,8 +356,14 @@ public record Table(
         committed,
         pending,
         deletions + moreDeletions,
-        keyWrites + moreKeyWrites,
+        keyWrites + moreKeyWrites, copiedAt,
         statistics);
+  }
+
+  /** This table as a copy that replaces another at that version. */
+  public Table asCopyAt(long version) {
+    return new Table(
+        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, version, statistics);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

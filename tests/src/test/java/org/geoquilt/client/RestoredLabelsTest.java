@@ -185,6 +185,45 @@ class RestoredLabelsTest extends RestoreFixture {
     sql.run("CALL system.forget_producer('kept')");
   }
 
+  /** Each script leaves a table of the same oid, without the row of the load. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM inbox; ALTER TABLE inbox ALTER n TYPE bigint",
+        "DELETE FROM inbox/ALTER TABLE inbox ADD id serial/INSERT INTO inbox VALUES (7)",
+        "ALTER TABLE inbox ALTER n TYPE bigint; TRUNCATE inbox",
+        "ALTER TABLE inbox RENAME n TO m/CALL system.restore_table('inbox', $)"
+      })
+  void testCopyOfATableIsNoEvidenceOfAnEarlierLoad(String script) throws Exception {
+    String label = "moved" + script.length();
+    sql.run("CREATE TABLE fixes (n int)");
+    trip.backUp(backup);
+    sql.run("CREATE TABLE inbox (n int)");
+    String version = sql.run("TABLE system.snapshot").getFirst();
+    load(label, "inbox");
+    for (String step : script.replace("$", version).split("/", -1)) {
+      sql.run(step);
+    }
+    sql.run("DROP TABLE fixes");
+
+    assertAsks(label);
+    restore(Set.of(), Set.of(label));
+    load(label, "inbox");
+  }
+
+  @Test
+  void testLoadIntoACopyIsKnownToBeStored() throws Exception {
+    sql.run("CREATE TABLE fixes (n int)");
+    trip.backUp(backup);
+    sql.run("CREATE TABLE inbox AS SELECT 1 AS n");
+    sql.run("ALTER TABLE inbox ALTER n TYPE bigint");
+    load("widened", "inbox");
+    sql.run("DROP TABLE fixes");
+    trip.restore(backup);
+
+    assertThatThrownBy(() -> load("widened")).hasFieldOrPropertyWithValue("SQLState", "23G01");
+  }
+
   @Test
   void testLoadsAfterTheLastChangeToAnyOtherTableAreTakenBack() throws Exception {
     sql.run("CREATE TABLE fixes (n int)");

@@ -181,7 +181,7 @@ class TrueOutcomesTest extends RestoreFixture {
         (_, method, arguments) -> {
           if (method.getName().equals("unwrap") && !hasFailed.getAndSet(true)) {
             failures.decrementAndGet();
-            assertThat(new SqlClient(real).failure("SELECT 1 / 0")).isEqualTo("22012");
+            assertThat(new SqlClient(real).failure("TABLE absent")).isEqualTo("42P01");
             throw new SQLException("out of memory", "53200");
           }
           return method.invoke(real, arguments);

@@ -56,6 +56,7 @@ final class ChunkMessages {
         .addAllRules(Lists.transform(table.rules(), RuleMessages::message))
         .setDeletions(table.deletions())
         .setKeyWrites(table.keyWrites())
+        .setCopiedAt(table.copiedAt())
         .setRingsExamined(mayHaveGeographyPolygons(table.columns(), table.geometry().shapes() > 0))
         .setLog(ChangeMessages.header(table.log()))
         .addAllChangeRuns(changeRuns)
@@ -94,6 +95,7 @@ final class ChunkMessages {
         inDoubt ? parts.stream().map(ChunkMessages::withShapesInDoubt).toList() : parts,
         index.getDeletions(),
         index.getKeyWrites(),
+        index.getCopiedAt(),
         statistics(index.getStatistics()));
   }
 

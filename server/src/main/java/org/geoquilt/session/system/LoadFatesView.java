@@ -29,7 +29,8 @@ import org.geoquilt.sql.tree.TableName;
  * The table {@code system.load_fates} tells a restore what has become of each labelled load's rows.
  * Only administrators may read it.
  *
- * <p>A load is {@code stored} if its tables are still there, and have never lost a row. It is
+ * <p>A load is {@code stored} if its tables are still there in the storage that it wrote to, and no
+ * commit has deleted from that. It is
  * {@code lost} if it came after the last change to any table that is left. Otherwise its fate is
  * {@code unknown}, since nothing records where rows were copied.
  *
@@ -61,7 +62,8 @@ public record LoadFatesView(Catalog catalog, AccessControl access, TableName sys
           .table(oid)
           .filter(
               table ->
-                  load.rows() == 0 || table.committed().count() == table.committed().everAdded())
+                  load.rows() == 0
+                      || (table.deletions() == 0 && table.copiedAt() <= load.version()))
           .isPresent();
     }
   }

@@ -53,11 +53,14 @@ public record TableEdit(
     return added.stream().filter(part -> !part.tombstones()).mapToLong(Part::rows).sum();
   }
 
-  /** This creation, of a table that takes the place of the one with that oid. */
+  /**
+   * This creation, of a table that takes the place of the one with that oid. Until {@link #applyTo}
+   * knows the version, any other than 0 marks it as a copy.
+   */
   TableEdit succeeding(long oid) {
     return new TableEdit(
-        table.withIdentity(table.identity().withOid(oid)),
-        defined.withIdentity(defined.identity().withOid(oid)),
+        table.withIdentity(table.identity().withOid(oid)).asCopyAt(1),
+        defined.withIdentity(defined.identity().withOid(oid)).asCopyAt(1),
         kind,
         added,
         redefines);
@@ -94,7 +97,8 @@ public record TableEdit(
    */
   Optional<Table> applyTo(Snapshot snapshot) {
     if (kind == Kind.CREATE) {
-      return Optional.of(defined.withPending(added));
+      Table made = defined.copiedAt() == 0 ? defined : defined.asCopyAt(snapshot.version() + 1);
+      return Optional.of(made.withPending(added));
     }
     Table current = snapshot.table(table.id()).orElseThrow(() -> conflict("dropped"));
     boolean isUnaltered =
