@@ -1,0 +1,13 @@
+# A load put a named geometry into the wrong spatial column
+
+**Found by** an independent test of clients, as `load-misplaces-a-second-column-called-geom` and `geopackage-fills-the-wrong-spatial-column`.
+
+**How it showed.** In a table `(entrance, geom)`, a CSV field `geom` filled both columns, and the table's own export left `geom` NULL. In a table `(pickup, dropoff)`, a GeoPackage's column `dropoff` went into `pickup`, and so did `dropoff_lon` with `dropoff_lat`.
+
+**Cause.** The rule that a shape belongs to the column of its name had exceptions: usual names such as `geom`, formats that did not pass the name on, and pairs of coordinates. And no field ever got the name `geom`.
+
+**Fix.** Every heading tells what its file calls the geometry. If a spatial column has that name, it alone takes the geometry, and the others are filled by name. Only `--wkt` overrules that.
+
+**Cost.** A program that relied on both columns being filled must give `--wkt`.
+
+**Test.** `FurtherShapesTest.testSecondColumnWithAUsualNameKeepsItsOwnShapes` and `testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat`.
