@@ -6,8 +6,9 @@
 
 **Cause.** The rule that a shape belongs to the column of its name had exceptions: usual names such as `geom`, formats that did not pass the name on, and pairs of coordinates. And no field ever got the name `geom`.
 
-**Fix.** Every heading tells what its file calls the geometry. If a spatial column has that name, it alone takes the geometry, and the others are filled by name. Only `--wkt` overrules that.
+**Fix.** Every heading tells what its file calls the geometry. If a spatial column has that name, it alone takes the geometry, and the others are filled by name. Options that name the fields overrule that.
+An independent test broke my first version three ways: with `dropoffLongitude`, with a field `geom` beside a geometry that went elsewhere, and because `--longitude` did not overrule it. `ColumnNaming` now makes both decisions.
 
-**Cost.** A program that relied on both columns being filled must give `--wkt`.
+**Cost.** A program that relied on the first column being filled must give `--wkt`, or `--longitude` and `--latitude`.
 
 **Test.** `FurtherShapesTest.testSecondColumnWithAUsualNameKeepsItsOwnShapes` and `testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat`.

@@ -23,7 +23,6 @@ public final class OwnSettings {
           "geoquilt.result_shard = ''",
           "geoquilt.keep_row_order = off",
           "search_path = public",
-          "standard_conforming_strings = on",
           "quote_all_identifiers = off",
           "client_min_messages = notice",
           "default_transaction_read_only = off",
@@ -34,7 +33,8 @@ public final class OwnSettings {
   /** In an open transaction they end with its rollback, and its own mode stays. */
   public static void apply(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(VALUES.stream().map(each -> "SET " + each).collect(Collectors.joining("; ")));
+      statement.execute(
+          VALUES.stream().map(each -> "SET " + each).collect(Collectors.joining("; ")));
     }
   }
 }

@@ -11,8 +11,8 @@ import org.geoquilt.data.format.Quoting;
 
 /**
  * Synchronised snapshots, as in a parallel {@code pg_dump}: read-only transactions, through one
- * gateway after another, that see the same snapshot. Each reads its own shard of a result.
- * They have their {@link OwnSettings} from their first statement on.
+ * gateway after another, that see the same snapshot. Each reads its own shard of a result. They
+ * have their {@link OwnSettings} from their first statement on.
  */
 public final class SnapshotReaders implements AutoCloseable {
   /** What the reader of a number, from 0, does. */

@@ -108,7 +108,17 @@ public record Table(
 
   private Table withRows(CommittedRows stored, List<Part> own) {
     return new Table(
-        id, identity, columns, columnIds, rules, stored, own, deletions, keyWrites, copiedAt, statistics);
+        id,
+        identity,
+        columns,
+        columnIds,
+        rules,
+        stored,
+        own,
+        deletions,
+        keyWrites,
+        copiedAt,
+        statistics);
   }
 
   /** Only the rows that commits have added since an earlier state of the table. */
@@ -154,7 +164,8 @@ public record Table(
 
   public Table withStatistics(TableStatistics others) {
     return new Table(
-        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, copiedAt, others);
+        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, copiedAt,
+        others);
   }
 
   public Table withRules(List<TableRule> others) {
@@ -180,7 +191,8 @@ public record Table(
         committed,
         pending,
         deletions,
-        keyWrites, copiedAt,
+        keyWrites,
+        copiedAt,
         statistics);
   }
 
@@ -204,7 +216,8 @@ public record Table(
 
   private Table defined(
       RelationIdentity as, List<Column> shape, ColumnIds ids, List<TableRule> all) {
-    return new Table(id, as, shape, ids, all, committed, pending, deletions, keyWrites, copiedAt, statistics);
+    return new Table(
+        id, as, shape, ids, all, committed, pending, deletions, keyWrites, copiedAt, statistics);
   }
 
   /** The id of the column of this name. Fails with 42703 if there is none. */
@@ -356,14 +369,25 @@ public record Table(
         committed,
         pending,
         deletions + moreDeletions,
-        keyWrites + moreKeyWrites, copiedAt,
+        keyWrites + moreKeyWrites,
+        copiedAt,
         statistics);
   }
 
   /** This table as a copy that replaces another at that version. */
   public Table asCopyAt(long version) {
     return new Table(
-        id, identity, columns, columnIds, rules, committed, pending, deletions, keyWrites, version, statistics);
+        id,
+        identity,
+        columns,
+        columnIds,
+        rules,
+        committed,
+        pending,
+        deletions,
+        keyWrites,
+        version,
+        statistics);
   }
 
   public <R extends TableRule> List<R> rules(Class<R> kind) {

@@ -420,7 +420,10 @@ public sealed class SegmentScan permits SecondaryScan {
       filter().adapt();
       long shapeBytes = 0;
       long bytes = 0;
-      while (!unread.isEmpty() && rows.size() <= mostRows / 2 && shapeBytes <= MOST_BYTES && bytes <= MOST_BYTES_OF_A_STEP) {
+      while (!unread.isEmpty()
+          && rows.size() <= mostRows / 2
+          && shapeBytes <= MOST_BYTES
+          && bytes <= MOST_BYTES_OF_A_STEP) {
         int from = unread.first();
         int to = endOfStep(from, from + Math.min(unread.firstEnd() - from, mostRows));
         context.trace().at(segment, (from + to) >>> 1);

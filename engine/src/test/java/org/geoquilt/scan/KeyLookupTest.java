@@ -1,11 +1,10 @@
 package org.geoquilt.scan;
 
-import org.geoquilt.data.vector.HeapSize;
-import com.google.common.collect.ImmutableList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.reflect.Reflection;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.expression.ExpressionCompiler;
 import org.geoquilt.expression.ir.Expr;

@@ -1,7 +1,5 @@
 package org.geoquilt.client;
 
-import org.geoquilt.client.backup.SavedLabel;
-import org.geoquilt.client.backup.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +12,9 @@ import java.util.function.UnaryOperator;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.catalog.TableRule;
 import org.geoquilt.client.backup.Backup;
+import org.geoquilt.client.backup.Manifest;
 import org.geoquilt.client.backup.Restore;
+import org.geoquilt.client.backup.SavedLabel;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.version.CatalogChange;
@@ -289,7 +289,6 @@ class FaithfulRestoreTest extends RestoreFixture {
   @ValueSource(
       strings = {
         "geoquilt.as_of = 'season'",
-        "standard_conforming_strings = off",
         "search_path = pg_temp",
         "default_transaction_isolation = 'repeatable read'"
       })

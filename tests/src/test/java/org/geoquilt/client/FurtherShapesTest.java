@@ -1,12 +1,13 @@
 package org.geoquilt.client;
 
-import org.geoquilt.session.SqlClient;
-import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
 import org.geoquilt.client.read.InputOptions;
+import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,7 +119,6 @@ class FurtherShapesTest extends FileCases {
     assertRefused(WITH_FOOTPRINT, ofEarlierRelease, "--from-srid");
   }
 
-
   @ParameterizedTest
   @ValueSource(strings = {"csv", "parquet", "geojson"})
   void testSecondColumnWithAUsualNameKeepsItsOwnShapes(String extension) throws Exception {
@@ -130,14 +130,28 @@ class FurtherShapesTest extends FileCases {
     Path export = workspace.export("TABLE t", "t." + extension);
     assertThat(loaded(columns, NO_HINTS, shapes, export)).containsExactly("POINT(5 5)|POINT(1 2)");
     assertThat(select("row_to_json(t)::text")).singleElement().asString().doesNotContain("geom_2");
+
+    String swapped = "id int, geom geometry(Point, 4326), entrance geometry(Point, 4326)";
+    if (!extension.equals("geojson")) {
+      assertThat(loaded(swapped, NO_HINTS, shapes, export))
+          .containsExactly("POINT(5 5)|POINT(1 2)");
+    }
   }
 
   @Test
   void testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat() throws Exception {
     String columns = "pickup geometry(Point, 4326), dropoff geometry(Point, 4326)";
     String shapes = "ST_AsText(pickup), ST_AsText(dropoff)";
-    assertThat(loaded(columns, "dropoff_lon,dropoff_lat\n1,2\n", shapes))
-        .containsExactly("|POINT(1 2)");
+    for (String text :
+        List.of(
+            "dropoff_lon,dropoff_lat\n1,2\n",
+            "dropoffLongitude,dropoffLatitude\n1,2\n",
+            "dropoff_wkt\nPOINT(1 2)\n")) {
+      assertThat(loaded(columns, text, shapes)).as(text).containsExactly("|POINT(1 2)");
+    }
+    InputOptions named = new InputOptions(null, null, "dropoff_lon", "dropoff_lat");
+    assertThat(loaded(columns, named, shapes, file("dropoff_lon,dropoff_lat\n1,2\n")))
+        .containsExactly("POINT(1 2)|");
 
     Path file = workspace.directory().resolve("ends.gpkg");
     try (SqlClient database = new SqlClient(DriverManager.getConnection("jdbc:sqlite:" + file))) {
@@ -161,8 +175,10 @@ class FurtherShapesTest extends FileCases {
     assertThat(loaded(columns, "lon,lat\n2,3\n", shapes)).containsExactly("POINT(2 3)|");
     assertThat(loaded(columns, "lon,lat,nest\n2,3,POINT(4 5)\n", shapes))
         .containsExactly("POINT(2 3)|POINT(4 5)");
-    assertThat(loaded(columns, "nest\nPOINT(4 5)\n", shapes))
-        .containsExactly("|POINT(4 5)");
+    assertThat(loaded(columns, "nest\nPOINT(4 5)\n", shapes)).containsExactly("|POINT(4 5)");
+    String overruled =
+        columns.replace("(ST_Point(lon, lat, 4326))", "(coalesce(nest, ST_Point(lon, lat, 4326)))");
+    assertThat(loaded(overruled, "lon,lat\n2,3\n", shapes)).containsExactly("POINT(2 3)|");
     assertRefused(columns, "wkt\nPOINT(4 5)\n", "no column for one");
   }
 

@@ -25,6 +25,7 @@ import org.apache.parquet.schema.Types;
 import org.geoquilt.client.load.BulkLoad;
 import org.geoquilt.client.load.FileLoad;
 import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.session.SqlClient;
 import org.junit.jupiter.api.AfterAll;
@@ -241,7 +242,8 @@ class OddFilesTest {
   @Test
   void aSecondSpatialColumnOfTheGeometrysNameGetsItInItsOwnSystem() throws Exception {
     analyst.run("CREATE TABLE t (place geometry(Point, 4326), geom geometry(Point, 3857))");
-    workspace.load("t", workspace.write("a.csv", "geom\nPOINT(1 0)\n"));
+    Path file = workspace.write("a.csv", "geom\nPOINT(1 0)\n");
+    workspace.run(workspace.request("t", file).reading(new InputOptions(null, "geom", null, null)));
     assertThat(analyst.run("SELECT ST_AsText(place), round(ST_X(geom)) FROM t"))
         .containsExactly("POINT(1 0)|111319");
   }

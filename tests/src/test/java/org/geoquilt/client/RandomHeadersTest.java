@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
  */
 class RandomHeadersTest extends FileCases {
   private static final List<String> NAMES =
-      List.of("name", "Name", "NAME", "name_2", "Name 2", "name_2_2", "name_3", "a<1", "a>1", "a_1");
+      List.of(
+          "name", "Name", "NAME", "name_2", "Name 2", "name_2_2", "name_3", "a<1", "a>1", "a_1");
 
   private final List<String> written = new ArrayList<>();
   private Random random;
@@ -40,7 +41,8 @@ class RandomHeadersTest extends FileCases {
   }
 
   private Path csv(String name, List<String> header) throws IOException {
-    return file(name, String.join(",", header) + "\n" + String.join(",", valuesUnder(header)) + "\n");
+    return file(
+        name, String.join(",", header) + "\n" + String.join(",", valuesUnder(header)) + "\n");
   }
 
   /** Each feature has some of the properties. */
@@ -48,13 +50,15 @@ class RandomHeadersTest extends FileCases {
     StringBuilder text = new StringBuilder();
     for (int feature = 0; feature < 4; feature++) {
       boolean hasAll = feature == 0;
-      List<String> some = header.stream().distinct().filter(_ -> hasAll || random.nextBoolean()).toList();
+      List<String> some =
+          header.stream().distinct().filter(_ -> hasAll || random.nextBoolean()).toList();
       List<String> values = valuesUnder(some);
       text.append(
           IntStream.range(0, some.size())
               .mapToObj(at -> "\"%s\":\"%s\"".formatted(some.get(at), values.get(at)))
               .collect(
-                  Collectors.joining(",", "{\"type\":\"Feature\",\"geometry\":null,\"properties\":{", "}}\n")));
+                  Collectors.joining(
+                      ",", "{\"type\":\"Feature\",\"geometry\":null,\"properties\":{", "}}\n")));
     }
     return file(name, text.toString());
   }

@@ -1,6 +1,5 @@
 package org.geoquilt.client.backup;
 
-import org.geoquilt.client.OwnSettings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.client.CommitInDoubtException;
+import org.geoquilt.client.OwnSettings;
 import org.geoquilt.client.TextResults;
 import org.geoquilt.client.load.BulkLoad;
 

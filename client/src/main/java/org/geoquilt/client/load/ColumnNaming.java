@@ -1,13 +1,12 @@
 package org.geoquilt.client.load;
 
-import org.geoquilt.client.read.InputFile;
-import com.google.common.collect.Sets;
-import java.util.Collections;
 import com.google.common.base.Utf8;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -19,6 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.geoquilt.client.read.Heading;
+import org.geoquilt.client.read.InputFile;
+import org.geoquilt.client.read.InputOptions;
 import org.geoquilt.data.type.Column;
 
 /**
@@ -36,6 +38,8 @@ final class ColumnNaming {
   private record Field(String name, int count) {}
 
   private final Map<Field, String> given = new HashMap<>();
+  private final List<Column> columns;
+  private final int drawn;
   private final Set<String> existing;
 
   /** By a column's name, the field that it was made for, as far as that is known. */
@@ -49,10 +53,11 @@ final class ColumnNaming {
 
   /** The table's geometry takes no field. */
   ColumnNaming(TargetColumns columns) {
-    int tiled = columns.drawn();
+    this.columns = columns.all();
+    drawn = columns.drawn();
     existing =
         IntStream.range(0, columns.all().size())
-            .filter(at -> at != tiled)
+            .filter(at -> at != drawn)
             .mapToObj(at -> columns.all().get(at).name())
             .collect(Collectors.toSet());
     fields = new LinkedHashMap<>(columns.fields());
@@ -62,7 +67,37 @@ final class ColumnNaming {
   }
 
   OfFile nextFile(InputFile file) {
-    return new OfFile(!displaced.isEmpty() && hasTablesOwnNames(file.wholeHeading().fields()));
+    boolean hasGeometryColumn = columns.stream().anyMatch(each -> each.name().equals(GEOMETRY));
+    boolean givesGeometryName =
+        existing.contains(GEOMETRY)
+            || (hasGeometryColumn
+                && columns.stream().filter(each -> each.type().isSpatial()).count() > 1
+                && columnOfGeometry(file.firstHeading(), file.hints()) != drawn);
+    return new OfFile(
+        !displaced.isEmpty() && hasTablesOwnNames(file.wholeHeading().fields()), givesGeometryName);
+  }
+
+  /**
+   * Returns the position of the column that takes a file's geometry, or -1. A geometry that is
+   * named after a spatial column belongs there, unless the options name its fields or another field
+   * has that name. Every other column is filled by name.
+   */
+  int columnOfGeometry(Heading heading, InputOptions hints) {
+    return heading.geometryNames().stream()
+        .filter(_ -> hints.wkt() == null && hints.longitude() == null)
+        .map(this::usual)
+        .mapToInt(
+            name ->
+                Iterables.indexOf(
+                    columns, each -> each.type().isSpatial() && each.name().equals(name)))
+        .filter(at -> at >= 0)
+        .filter(
+            at ->
+                at == drawn
+                    || heading.fields().stream()
+                        .noneMatch(field -> usual(field.name()).equals(columns.get(at).name())))
+        .findFirst()
+        .orElse(drawn);
   }
 
   /**
@@ -138,7 +173,11 @@ final class ColumnNaming {
     private final Map<String, Field> owners = new HashMap<>();
     private final boolean hasTablesOwnNames;
 
-    private OfFile(boolean hasTablesOwnNames) {
+    /** Whether {@link #GEOMETRY} is a column that this file's geometry leaves to a field. */
+    private final boolean givesGeometryName;
+
+    private OfFile(boolean hasTablesOwnNames, boolean givesGeometryName) {
+      this.givesGeometryName = givesGeometryName;
       this.hasTablesOwnNames = hasTablesOwnNames;
     }
 
@@ -194,7 +233,7 @@ final class ColumnNaming {
     private boolean isFree(String name, String field) {
       String meaning = lostMeaning(field);
       String known = lostMeaning(fields.getOrDefault(name, ""));
-      return (!name.equals(GEOMETRY) || existing.contains(name))
+      return (!name.equals(GEOMETRY) || givesGeometryName)
           && !owners.containsKey(name)
           && (meaning.isEmpty() || known.isEmpty() || known.equals(meaning));
     }

@@ -1,6 +1,5 @@
 package org.geoquilt.client.load;
 
-import com.google.common.collect.Iterables;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
@@ -92,10 +91,7 @@ final class RowFitter {
               : "no geometry found; name its columns with --wkt, or --longitude and --latitude");
     }
     List<String> ownNames = names.of(heading.fields());
-    int namesake = furtherColumnOfGeometry(ownNames);
-    // A shape that is named after another spatial column belongs only there. The first spatial
-    // column is then filled by name, like any other.
-    int first = namesake < 0 ? tiled : namesake;
+    int first = naming.columnOfGeometry(heading, hints);
     positions.clear();
     for (int at = 0; at < columns.size(); at++) {
       if (at != first) {
@@ -123,19 +119,6 @@ final class RowFitter {
             .filter(at -> sources[at] >= 0 || at == first || !isLeftToTable(columns.get(at)))
             .boxed()
             .toList();
-  }
-
-  /**
-   * Returns the spatial column that the geometry is named after, or -1. With {@code --wkt} the user
-   * has called it the geometry, whatever its name.
-   */
-  private int furtherColumnOfGeometry(List<String> ownNames) {
-    return heading
-        .geometryName()
-        .map(naming::usual)
-        .filter(name -> hints.wkt() == null && !ownNames.contains(name))
-        .map(name -> Iterables.indexOf(columns, each -> each.type().isSpatial() && each.name().equals(name)))
-        .orElse(-1);
   }
 
   /** Whether a column that the latest heading lacks gets a serial number or its default. */

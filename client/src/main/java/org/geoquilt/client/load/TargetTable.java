@@ -1,7 +1,5 @@
 package org.geoquilt.client.load;
 
-import org.geoquilt.client.TextResults;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Strings;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.geoquilt.client.TextResults;
 import org.geoquilt.data.format.ListedName;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Column;
@@ -98,9 +97,9 @@ record TargetTable(Connection connection, String name) {
   }
 
   /**
-   * A generated first spatial column takes no values. A file's geometry then goes to the spatial
-   * column that its formula reads, as for a centroid. If there is none, as for a point that is made
-   * of two numbers, this returns -1: any other spatial column means something else.
+   * A generated first spatial column takes no values. If its formula reads one spatial column and
+   * no other, as for a centroid, a file's geometry goes there. Otherwise this returns -1, since a
+   * further spatial column may mean anything.
    */
   private int sourceOf(String generated, List<Column> columns) throws SQLException {
     ListedName parts = ListedName.parse(name);
@@ -113,8 +112,10 @@ record TargetTable(Connection connection, String name) {
                     Quoting.literal(parts.schemaOrPublic()),
                     Quoting.literal(parts.name()),
                     Quoting.literal(generated))));
-    return Iterables.indexOf(
-        columns, column -> column.type().isSpatial() && mentions(formula, column.name()));
+    List<Column> read = columns.stream().filter(each -> mentions(formula, each.name())).toList();
+    return read.size() == 1 && read.getFirst().type().isSpatial()
+        ? columns.indexOf(read.getFirst())
+        : -1;
   }
 
   private static boolean mentions(String formula, String column) {

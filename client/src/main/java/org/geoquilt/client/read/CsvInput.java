@@ -1,12 +1,9 @@
 package org.geoquilt.client.read;
 
-import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -29,13 +26,15 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -91,7 +90,8 @@ final class CsvInput {
     Deque<CsvSplitter.Piece> latest = new ArrayDeque<>();
     while (piece.isPresent()) {
       latest.add(piece.get());
-      while (latest.stream().skip(1).mapToInt(CsvSplitter.Piece::records).sum() >= CsvEnding.MOST_ROWS) {
+      while (latest.stream().skip(1).mapToInt(CsvSplitter.Piece::records).sum()
+          >= CsvEnding.MOST_ROWS) {
         latest.remove();
       }
       piece = pieces.next(1, Integer.MAX_VALUE);
@@ -151,8 +151,7 @@ final class CsvInput {
     return rows;
   }
 
-  private void parse(
-      Reader piece, long linesBefore, RowConsumer rows, Consumer<Heading> headings) {
+  private void parse(Reader piece, long linesBefore, RowConsumer rows, Consumer<Heading> headings) {
     try (CsvReader<CsvRecord> reader = open(piece, layout)) {
       Iterator<CsvRecord> records =
           linesBefore == 0 ? readHeader(reader, headings) : reader.iterator();

@@ -1,8 +1,7 @@
 package org.geoquilt.client.read;
 
-import com.google.common.base.Strings;
-import java.util.Optional;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.data.type.Type;
 
@@ -25,6 +24,9 @@ public record Heading(
     String shapeName,
     CsvLayout csv) {
 
+  private static final Pattern ENCODING =
+      Pattern.compile("(?i)(?<=.)[-_. ]*(wk[tb]|geom(etry)?|lon(g|gitude)?|lng|x|easting)$");
+
   /** For a format whose features have a geometry beside their fields. */
   static Heading ofFeatures(List<Column> fields) {
     return new Heading(fields, List.of(), true, null, null, null);
@@ -38,15 +40,12 @@ public record Heading(
   }
 
   /**
-   * Returns what the file calls its geometry: {@code dropoff} for a column of that name, and for
-   * {@code dropoff_lon} with {@code dropoff_lat}.
+   * Returns the names of columns that the geometry may be named after, the likelier first. Fields
+   * such as {@code dropoff_wkt} and {@code dropoffLongitude} are named after {@code dropoff}.
    */
-  public Optional<String> geometryName() {
-    if (geometryFields.size() < 2) {
-      return geometryFields.stream().map(Column::name).findAny().or(() -> Optional.ofNullable(shapeName));
-    }
-    String shared = Strings.commonPrefix(geometryFields.getFirst().name(), geometryFields.getLast().name());
-    return Optional.of(shared.replaceFirst("(^|[-_. ]+)\\p{L}*$", "")).filter(name -> !name.isEmpty());
+  public List<String> geometryNames() {
+    String name = geometryFields.isEmpty() ? shapeName : geometryFields.getFirst().name();
+    return name == null ? List.of() : List.of(name, ENCODING.matcher(name).replaceFirst(""));
   }
 
   /** The field of a row's value. */

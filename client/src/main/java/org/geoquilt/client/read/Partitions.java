@@ -92,7 +92,8 @@ final class Partitions {
               fields.build(),
               heading.geometryFields(),
               heading.located(),
-              heading.doubt(), heading.shapeName(),
+              heading.doubt(),
+              heading.shapeName(),
               heading.csv()));
     }
 

@@ -342,7 +342,7 @@ final class WriteExecution {
                       numbering.increments(),
                       each,
                       changes.table().log().columnIds(),
-Math.min(Runtime.getRuntime().maxMemory(), load.smallestWorkerHeap())));
+                      Math.min(Runtime.getRuntime().maxMemory(), load.smallestWorkerHeap())));
       List<WriteReceipt> receipts = new ArrayList<>();
       long resultRows =
           drain(

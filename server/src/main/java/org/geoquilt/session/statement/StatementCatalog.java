@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Authority;
-import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Role;
-import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.security.Accounts;
 import org.geoquilt.security.RoleGraph;
 import org.geoquilt.session.access.AccessControl;
@@ -104,7 +102,11 @@ final class StatementCatalog {
       own.add(new PgStatActivity(services, access).view());
       own.addAll(
           new SchemaDump(
-                  () -> context.past().map(this::definitionsForDump).orElseGet(context::snapshot),
+                  () ->
+                      context
+                          .past()
+                          .map(past -> HistoryViews.definitionsForDump(past, services.catalog()))
+                          .orElseGet(context::snapshot),
                   services.catalog().sequences(),
                   this::visibleAccounts,
                   context::mayWork,
@@ -121,12 +123,6 @@ final class StatementCatalog {
               own);
     }
     return database;
-  }
-
-  private Snapshot definitionsForDump(PastSnapshot past) {
-    return past.definitionsForDump(
-        services.catalog().users().known().users().stream()
-            .allMatch(user -> user.isUnchangedSince(past.version())));
   }
 
   private Optional<Accounts> visibleAccounts() {

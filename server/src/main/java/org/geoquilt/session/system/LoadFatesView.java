@@ -30,9 +30,9 @@ import org.geoquilt.sql.tree.TableName;
  * Only administrators may read it.
  *
  * <p>A load is {@code stored} if its tables are still there in the storage that it wrote to, and no
- * commit has deleted from that. It is
- * {@code lost} if it came after the last change to any table that is left. Otherwise its fate is
- * {@code unknown}, since nothing records where rows were copied.
+ * commit has deleted from that. It is {@code lost} if it came after the last change to any table
+ * that is left. Otherwise its fate is {@code unknown}, since nothing records where rows were
+ * copied.
  *
  * <p>A producer's row stands for all its loads down to the number of its next lower row, because
  * only recent loads have records.
