@@ -14,6 +14,8 @@ ZooKeeper's leader does, when it puts the commit in order. `DatingServer` replac
 | Set the time in `Leader.propose`, which can be overridden | This was the first plan. The tree's digest is computed earlier and includes the time, and `LogReplay` finds damage by that digest |
 | A leader with a wrong clock resigns | A single coordinator could then not serve |
 
+A coordinator compares its clock with the other coordinators' before its server starts. A single one must first read the catalog to find its peers, so its server turns commits away until it has, for three seconds at most. The first fix lacked both, and an independent test backdated a waiting load by restarting a coordinator with a slow clock.
+
 The price is one reflective read of a private field of ZooKeeper, to reach the processor after the one that is replaced. Every test with a coordinator fails if that field goes.
 
 ## Closing a time
@@ -36,6 +38,8 @@ Reads wait again for a version that is proposed, though no longer for other writ
 On one machine they jump together. The times then follow, and go back when the clocks do. Taking the greater of two stamps mends a jump back and is ruined by a jump ahead, and taking the lesser does the opposite. At the moment of the setback nothing tells the two apart.
 
 So the times are stored as they came, and the setbacks are listed. A time is looked up between each two setbacks. A pause between two commits that spans half of a setback may be just the jump, and does not count. If exactly one answer is left it is given, and otherwise 72000. Choosing the shortest pause was the first idea, and is silently wrong when the cluster idles after a small jump.
+A setback of under an hour refuses all the times that it repeats, since a cluster may well idle for half of it.
+An independent test of the first fix set the clocks back by less than the last commit's age. No commit showed that setback, and a closed time got a new version. The leader's times now wait until a commit has been dated after the last closing, and only then go back.
 The controller adds an empty version when the head's time lies ahead, so that times are known again from there. A catalog of 0.5 with a stamp in the future recovers in the same way.
 
 ## Expiry
@@ -46,7 +50,7 @@ No wall clock has a part in it. `VersionAges` adds up the controllers' monotonic
 
 ## Numbers
 
-After a forced recovery, in a clone, and before another cluster's backup is restored, one empty commit leaps ahead by 2³² and a random amount below 2⁴³. Numbers in the gap get 72000. Going just past the backup's version lost, since the original goes on counting and clients keep its later numbers. A random first version for every cluster would have given everybody long numbers.
+After a forced recovery, in a clone, and before another cluster's backup is restored, one empty commit leaps ahead by 2³² and a random amount below 2⁴³. Numbers in the gap get 72000. Going just past the backup's version lost, since the original goes on counting and clients keep its later numbers. A clone first drew its distance from its addresses, so two clones in one place got the same numbers; it is now drawn when the leap is made. A random first version for every cluster would have given everybody long numbers.
 A restore leaves the cluster's own earlier numbers valid, so a period from before it is refused for the tables that are younger than it.
 
 **Cost.** Such a cluster's versions have about 13 digits. No code may loop over a range of versions: `CommitFence` and `CopyPins` did, and now ask `VersionLeaps`.

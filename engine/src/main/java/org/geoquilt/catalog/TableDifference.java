@@ -49,7 +49,7 @@ public record TableDifference(
     TableDifference difference = new TableDifference(since, until, before, after);
     if (before.isEmpty() || difference.isComparable(before.get())) {
       return difference;
-    } else if (before.get().storesRows() && before.get().log().isEmpty()) {
+    } else if (before.get().storesRows() && since.withRows(before.get()).log().isEmpty()) {
       // It had no rows, so all are new, however it has been rewritten since.
       return new TableDifference(since, until, Optional.empty(), after);
     }

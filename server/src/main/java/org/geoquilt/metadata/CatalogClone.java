@@ -41,9 +41,8 @@ public final class CatalogClone {
     long nextId = number(copy, CatalogEntries.IDS).orElseThrow() + ForcedRecoveries.IDS_SKIPPED;
     edit.add(new StoreOperation.Replace(CatalogEntries.IDS, scalar(nextId), StoreOperation.ANY));
     String origin = CopyHistory.of(copy).cluster() + " " + ensemble;
-    long hash = Hashing.sha256().hashString(origin, UTF_8).asLong();
-    edit.add(VersionLeaps.planning(copy, CopyHistory.of(copy).version(), hash));
-    byte[] mark = scalar(hash);
+    edit.add(VersionLeaps.planning(copy, CopyHistory.of(copy).version()));
+    byte[] mark = scalar(Hashing.sha256().hashString(origin, UTF_8).asLong());
     edit.add(
         isClone(copy)
             ? new StoreOperation.Replace(PATH, mark, StoreOperation.ANY)

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.EmptyMessage;
+import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
 
@@ -33,12 +34,8 @@ final class AgreedClock implements InstantSource {
   /** An answer is wrong by at most half its round trip, which must be within the tolerance. */
   private static final Duration ANSWER_LIMIT = Duration.ofMillis(400);
 
-  private static final Duration POLL_PAUSE = Duration.ofMillis(500);
+  static final Duration POLL_PAUSE = Duration.ofMillis(500);
   private static final int MOST_PEERS = 4;
-
-  /** A coordinator's own gateway shares its machine, so gateways are asked last. */
-  private static final List<Member.Role> PREFERENCE =
-      List.of(Member.Role.COORDINATOR, Member.Role.WORKER, Member.Role.GATEWAY);
 
   record WallTime(long micros) {}
 
@@ -50,6 +47,9 @@ final class AgreedClock implements InstantSource {
 
   /** The agreed time at which the monotonic clock showed zero. */
   private volatile Instant origin;
+
+  private volatile List<Supplier<Optional<Instant>>> ensemble = List.of();
+  private volatile boolean isSettled;
 
   AgreedClock(InstantSource own, LongSupplier nanos) {
     this.own = own;
@@ -63,53 +63,77 @@ final class AgreedClock implements InstantSource {
         .serve(ASK, _ -> new WallTime(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())));
   }
 
-  /** For a coordinator that has connected: polls now, and from now on. */
-  void follow(Node node) {
-    Runnable polling =
-        () ->
-            poll(
-                node.catalog().members().all().stream()
-                    .filter(member -> member.up() && !member.name().equals(node.name()))
-                    .sorted(Comparator.comparingInt(member -> PREFERENCE.indexOf(member.role())))
-                    .limit(MOST_PEERS)
-                    .<Supplier<Optional<Instant>>>map(member -> () -> ask(node, member.name()))
-                    .toList());
-    node.retryUntil(
-        () -> {
-          polling.run();
-          return true;
-        });
-    node.repeat("compare clocks", POLL_PAUSE, polling);
+  /** For a coordinator whose server has yet to start: polls the other coordinators. */
+  void pollEnsemble(RpcClient client, List<String> others) {
+    ensemble = others.stream().map(name -> clockOf(client, name)).toList();
+    if (poll(ensemble) && ensemble.size() > 1) {
+      isSettled = true;
+    }
   }
 
-  private static Optional<Instant> ask(Node node, String peer) {
+  /** Compares clocks as soon as the coordinator has a catalog to find the other nodes in. */
+  void settle(Node node) {
     try {
-      WallTime time = node.client().call(peer, ASK, new EmptyMessage(), ANSWER_LIMIT);
-      return Optional.of(Instant.EPOCH.plus(time.micros(), ChronoUnit.MICROS));
-    } catch (RpcException | SqlException _) {
-      return Optional.empty();
+      // A first call may be too slow, since it opens the connection.
+      if (node.catalog().lineage().isPresent() && !pollCluster(node)) {
+        pollCluster(node);
+      }
+    } catch (SqlException _) {
+      // No other node is up while the catalog awaits its migration.
     }
+    isSettled = true;
+  }
+
+  /** Whether all has been tried to learn if this node has started with a wrong clock. */
+  boolean isSettled() {
+    return isSettled;
+  }
+
+  /** Polls them, and other members of the cluster to make up the number. */
+  boolean pollCluster(Node node) {
+    Stream<Supplier<Optional<Instant>>> members =
+        node.catalog().members().all().stream()
+            .filter(member -> member.up() && member.role() != Member.Role.COORDINATOR)
+            // A coordinator's own gateway shares its machine, so gateways come last.
+            .sorted(Comparator.comparing(member -> member.role() == Member.Role.GATEWAY))
+            .map(member -> clockOf(node.client(), member.name()));
+    return poll(Stream.concat(ensemble.stream(), members).limit(MOST_PEERS).toList());
+  }
+
+  private static Supplier<Optional<Instant>> clockOf(RpcClient client, String peer) {
+    return () -> {
+      try {
+        WallTime time = client.call(peer, ASK, new EmptyMessage(), ANSWER_LIMIT);
+        return Optional.of(Instant.EPOCH.plus(time.micros(), ChronoUnit.MICROS));
+      } catch (RpcException | SqlException _) {
+        return Optional.empty();
+      }
+    };
   }
 
   /**
    * Takes the median of these clocks and its own, if most of them answer. Of an even number it
    * takes the middle one that is nearer to the time so far, so one of two clocks cannot make it
    * jump.
+   *
+   * @return whether most have answered
    */
-  void poll(List<Supplier<Optional<Instant>>> peers) {
+  boolean poll(List<Supplier<Optional<Instant>>> peers) {
     Queue<Instant> answers = new ConcurrentLinkedQueue<>();
     try (ExecutorService together = Executors.newVirtualThreadPerTaskExecutor()) {
       peers.forEach(peer -> together.execute(() -> originOf(peer).ifPresent(answers::add)));
     }
     originOf(() -> Optional.of(own.instant())).ifPresent(answers::add);
     List<Instant> sorted = answers.stream().sorted().toList();
-    if (2 * sorted.size() > peers.size() + 1) {
+    boolean hasMajority = 2 * sorted.size() > peers.size() + 1;
+    if (hasMajority) {
       Instant before = origin;
       origin =
           Stream.of(sorted.get((sorted.size() - 1) / 2), sorted.get(sorted.size() / 2))
               .min(Comparator.comparing(middle -> Duration.between(before, middle).abs()))
               .orElseThrow();
     }
+    return hasMajority;
   }
 
   private Optional<Instant> originOf(Supplier<Optional<Instant>> clock) {

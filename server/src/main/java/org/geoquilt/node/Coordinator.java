@@ -82,6 +82,7 @@ public final class Coordinator {
             node.options().certificates()),
         catalog -> {
           reportOldNodes(node, catalog);
+          own.ifPresent(copy -> copy.clock().settle(node));
           catalog.create();
           if (options.forceRecover) {
             catalog.acceptLoss();
@@ -94,7 +95,10 @@ public final class Coordinator {
     if (options.forceRecover) {
       RecoveryCatchUp.serve(node);
     }
-    own.ifPresent(copy -> copy.clock().follow(node));
+    own.ifPresent(
+        copy ->
+            node.repeat(
+                "compare clocks", AgreedClock.POLL_PAUSE, () -> copy.clock().pollCluster(node)));
     Membership membership = new Membership(node);
     if (options.ensemble.isEmpty()) {
       CatalogChallenge.requireWorkersFollow(node);

@@ -75,7 +75,9 @@ final class Membership {
   /** Tells the others that the node serves. Start its services first. */
   void join(Member.Role role, long incarnation) {
     node.joinsAs(incarnation);
-    AgreedClock.serve(node);
+    if (role != Member.Role.COORDINATOR) {
+      AgreedClock.serve(node);
+    }
     NodeOptions options = node.options();
     Registration self =
         new Registration(

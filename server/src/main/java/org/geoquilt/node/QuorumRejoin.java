@@ -23,7 +23,7 @@ import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CopyHistory;
 import org.geoquilt.metadata.Lineage;
 import org.geoquilt.metadata.entry.CatalogEntries;
-import org.geoquilt.metadata.zookeeper.DatingServer;
+import org.geoquilt.metadata.version.CommitTimes;
 import org.geoquilt.metadata.zookeeper.EmbeddedZooKeeper;
 import org.geoquilt.metadata.zookeeper.Ensemble;
 import org.geoquilt.metadata.zookeeper.Leadership;
@@ -31,6 +31,7 @@ import org.geoquilt.metadata.zookeeper.LogPosition;
 import org.geoquilt.metadata.zookeeper.RejoinRule;
 import org.geoquilt.metadata.zookeeper.RejoinRule.Verdict;
 import org.geoquilt.metadata.zookeeper.StoreImage;
+import org.geoquilt.metadata.zookeeper.TransactionClock;
 import org.geoquilt.metadata.zookeeper.ZooKeeperDirectory;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.geoquilt.node.HistoryRule.CopyReport;
@@ -119,6 +120,7 @@ final class QuorumRejoin implements AutoCloseable {
     if (new RelocationGuard(node, ensemble, rejoin.disk, rejoin::runsAt).admit(copy)) {
       rejoin.examine(false);
     }
+    AgreedClock.serve(node);
     node.server().serve(REPORT, asker -> rejoin.answer(asker, rejoin.report()));
     node.server().serve(FOLLOW, asker -> rejoin.answer(asker, rejoin.applied()));
     node.server().serve(STEP_BACK, rejoin::stepBackFor);
@@ -214,6 +216,7 @@ final class QuorumRejoin implements AutoCloseable {
 
   private void join(boolean forced, Consumer<String> status) {
     node.retryUntil(new Attempts(forced, status)::mayVote);
+    clock.pollEnsemble(client, others().mapToObj(Coordinator::name).toList());
     synchronized (this) {
       if (displaced) {
         supersede();
@@ -232,7 +235,8 @@ final class QuorumRejoin implements AutoCloseable {
                 node.options().bind(),
                 node.options().certificates(),
                 this::mayFollow,
-                new DatingServer.Dating(clock, CatalogEntries.HEAD, CatalogEntries.PINS),
+                new TransactionClock.Dating(
+                    clock, clock::isSettled, CatalogEntries.HEAD, CommitTimes.BARRIER),
                 this::noteFailure));
   }
 

@@ -177,6 +177,14 @@ class ChangedRowsTest {
   }
 
   @Test
+  void testRewriteAfterAChangeInPlaceMakesNoRowNew() throws SQLException {
+    String since = history.commit("CREATE TABLE ponds AS SELECT 1 AS id, 2 AS note");
+    history.commit("CREATE INDEX ON ponds (id)", "ALTER TABLE ponds DROP note");
+    assertThat(admin.failure(all("added", "ponds", since))).isEqualTo("55000");
+    assertThat(admin.failure(all("removed", "ponds", since))).isEqualTo("55000");
+  }
+
+  @Test
   void testFunctionPassesOnASubqueryButNoColumn() throws SQLException {
     history.commit(
         "CREATE TABLE moths (id int)",

@@ -47,8 +47,9 @@ final class HistoryExpiry {
     Snapshot latest = catalog.latest();
     if (catalog.times().isAheadOfClocks(latest, clock.instant())) {
       LOG.warn("the cluster's clocks were set back after version {}", latest.version());
-      // Times are known again from the next version on.
+      // Times are known again from the first version that is dated by the present clock.
       update(head -> head.withVersion(head.version() + 1));
+      catalog.times().closeNow();
     }
     History history = latest.history();
     Duration retention = setting.get();

@@ -17,6 +17,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.proto.CatalogProto.Leaps.Leap;
+import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.metadata.zookeeper.TransactionClock;
 
 /**
@@ -26,6 +28,9 @@ import org.geoquilt.metadata.zookeeper.TransactionClock;
  * time never comes to mean another version. See journal/versions-and-times.md. Thread-safe.
  */
 public final class CommitTimes {
+  /** An entry without data, which is replaced to close a time. */
+  public static final String BARRIER = CatalogEntries.path(CatalogEntries.NOTES, "closed");
+
   private static final int EXACT_PAGES = 1024;
   private static final int VERSIONS_A_PAGE = 1024;
   private static final int REMEMBERED_ANSWERS = 64;
@@ -67,6 +72,10 @@ public final class CommitTimes {
   private Optional<Long> lookUp(Instant time, long oldest, Snapshot latest) {
     long micros = micros(time);
     long closed = micros(close(time));
+    if (isAheadOfClocks(closed, Instant.now())) {
+      throw unknown(
+          "the cluster's clocks have just been set back", "Try again, or give a version.");
+    }
     List<VersionTime> commits = new ArrayList<>(pages.around(micros, oldest));
     // The last version lasts until the closing, unless it may have come after that.
     if (!commits.isEmpty()
@@ -80,7 +89,9 @@ public final class CommitTimes {
         possible.stream()
             .filter(each -> setbacks.stream().noneMatch(back -> each.mayHaveSkipped(micros, back)))
             .toList();
-    if (!possible.isEmpty() && likely.size() != 1) {
+    boolean isRepeated =
+        possible.size() > 1 && setbacks.stream().anyMatch(back -> back.isShortSetbackOver(micros));
+    if (isRepeated || (!possible.isEmpty() && likely.size() != 1)) {
       throw unknown(
           "the cluster's clocks were set back after version %d, so history does not know which version was the latest at that time"
               .formatted(setbacks.getLast().first().version()),
@@ -117,7 +128,7 @@ public final class CommitTimes {
   /** Returns a later time than the given one. Reads then see all that was committed by it. */
   private Instant close(Instant time) {
     for (Duration waited = Duration.ZERO; ; ) {
-      Instant now = now();
+      Instant now = timeOfWriting(BARRIER);
       if (now.isAfter(time)) {
         return now;
       }
@@ -132,21 +143,41 @@ public final class CommitTimes {
     }
   }
 
-  /** Returns the store's time, which takes a write. Every later commit has a later one. */
-  private Instant now() {
-    CatalogEntries.retryUntil(entries::catchUp);
-    long stored = entries.store().read(CatalogEntries.PINS).orElseThrow().modifiedMicros();
+  /** Replaces an entry that has no data, and returns the time that the store gave that. */
+  private Instant timeOfWriting(String path) {
+    CatalogEntries.retryUntil(
+        () -> {
+          if (entries.store().read(path).isEmpty()) {
+            entries.apply(List.of(new StoreOperation.Create(path, CatalogEntries.NO_DATA, false)));
+          }
+          return entries.apply(
+              List.of(
+                  new StoreOperation.Replace(path, CatalogEntries.NO_DATA, StoreOperation.ANY)));
+        });
+    long stored = modifiedMicros(path);
     return stored == 0 ? Instant.now() : Instant.EPOCH.plus(stored, ChronoUnit.MICROS);
   }
 
+  private long modifiedMicros(String path) {
+    return entries.store().read(path).map(MetadataStore.Entry::modifiedMicros).orElse(0L);
+  }
+
   /**
-   * Whether the clocks have been set back since a snapshot's version was committed. The store is
-   * asked only if the caller's own clock says so.
+   * Whether the clocks have been set back since a snapshot's version was committed, or since a time
+   * was closed. The store's clock is asked only if the caller's own says so.
    */
   public boolean isAheadOfClocks(Snapshot snapshot, Instant ownTime) {
-    long committed = micros(timeOf(snapshot));
-    return TransactionClock.isSetback(committed, micros(ownTime))
-        && TransactionClock.isSetback(committed, micros(now()));
+    return isAheadOfClocks(Math.max(micros(timeOf(snapshot)), modifiedMicros(BARRIER)), ownTime);
+  }
+
+  private boolean isAheadOfClocks(long last, Instant ownTime) {
+    return TransactionClock.isSetback(last, micros(ownTime))
+        && TransactionClock.isSetback(last, micros(timeOfWriting(CatalogEntries.PINS)));
+  }
+
+  /** Closes the present time. After a setback, that takes the place of the time closed before. */
+  public void closeNow() {
+    Instant _ = timeOfWriting(BARRIER);
   }
 
   private static long micros(Instant time) {

@@ -2,6 +2,7 @@ package org.geoquilt.metadata.version;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.geoquilt.metadata.zookeeper.TransactionClock;
 
 /** The time from one known commit to the next one that is known. */
@@ -36,6 +37,16 @@ record Tenure(VersionTime first, VersionTime next) {
       }
     }
     return found;
+  }
+
+  /**
+   * Whether this setback made the clocks show a time twice, and is so short that a cluster may well
+   * have idled through it. Nothing then tells which of the two was a jump.
+   */
+  boolean isShortSetbackOver(long micros) {
+    return next.micros() <= micros
+        && micros < first.micros()
+        && first.micros() - next.micros() < TimeUnit.HOURS.toMicros(1);
   }
 
   /**

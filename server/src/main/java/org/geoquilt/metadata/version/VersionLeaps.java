@@ -33,21 +33,23 @@ public record VersionLeaps(CatalogEntries entries, VersionReader versions) {
   /** A thousand leaps still give numbers that a double holds exactly. */
   private static final long SPREAD = 1L << 43;
 
+  /** The end of a leap that has yet to be made. */
+  private static final long PLANNED = Long.MAX_VALUE;
+
   /** A backup with a greater number is not of any cluster. */
   private static final long GREATEST_SAVED = 1L << 60;
 
   /** Returns the step of a forced recovery that plans a leap from this version. */
   public static StoreOperation planning(CatalogEntries entries, long version) {
     var stored = entries.read(PATH, CatalogProto.Leaps.parser());
-    long random = ThreadLocalRandom.current().nextLong();
     return CatalogEntries.replacing(
-        PATH, stored, adding(stored.map(CatalogEntries.Read::value), leap(version, 0, random)));
+        PATH, stored, adding(stored.map(CatalogEntries.Read::value), leap(version, PLANNED)));
   }
 
-  /** Does the same for the stopped copy of a clone. Each coordinator must give the same number. */
-  public static StoreOperation planning(StoreImage copy, long version, long random) {
+  /** Does the same for the stopped copy of a clone. */
+  public static StoreOperation planning(StoreImage copy, long version) {
     Optional<CatalogProto.Leaps> stored = storedIn(copy);
-    byte[] data = CatalogEntries.encode(adding(stored, leap(version, 0, random)));
+    byte[] data = CatalogEntries.encode(adding(stored, leap(version, PLANNED)));
     return stored.isPresent()
         ? new StoreOperation.Replace(PATH, data, StoreOperation.ANY)
         : new StoreOperation.Create(PATH, data, false);
@@ -66,11 +68,12 @@ public record VersionLeaps(CatalogEntries entries, VersionReader versions) {
     return copy.read(PATH).map(data -> EntryFormat.decode(PATH, data, CatalogProto.Leaps.parser()));
   }
 
-  private static Leap.Builder leap(long from, long beyond, long random) {
-    return Leap.newBuilder()
-        .setFrom(from)
-        .setBefore(from)
-        .setTo(Math.max(from, beyond) + LEAST_LEAP + Math.floorMod(random, SPREAD));
+  private static Leap.Builder leap(long from, long to) {
+    return Leap.newBuilder().setFrom(from).setBefore(from).setTo(to);
+  }
+
+  private static long drawBeyond(long version) {
+    return version + LEAST_LEAP + ThreadLocalRandom.current().nextLong(SPREAD);
   }
 
   /** The new leap takes the place of one that was planned and not made. */
@@ -100,7 +103,8 @@ public record VersionLeaps(CatalogEntries entries, VersionReader versions) {
                 return Optional.of(true);
               }
               CatalogProto.Leaps.Builder all = stored.get().value().toBuilder();
-              long to = all.getLeapsBuilderList().getLast().setBefore(version).getTo();
+              long to = drawBeyond(version);
+              all.getLeapsBuilderList().getLast().setBefore(version).setTo(to);
               return tryToLeap(head, to, CatalogEntries.replacing(PATH, stored, all.build()));
             });
   }
@@ -115,8 +119,8 @@ public record VersionLeaps(CatalogEntries entries, VersionReader versions) {
             () -> {
               var head = versions.head();
               var stored = entries.read(PATH, CatalogProto.Leaps.parser());
-              Leap.Builder leap =
-                  leap(head.value().getVersion(), saved, ThreadLocalRandom.current().nextLong());
+              long version = head.value().getVersion();
+              Leap.Builder leap = leap(version, drawBeyond(Math.max(version, saved)));
               CatalogProto.Leaps all =
                   adding(stored.map(CatalogEntries.Read::value), leap.setRestores(true));
               return tryToLeap(head, leap.getTo(), CatalogEntries.replacing(PATH, stored, all));

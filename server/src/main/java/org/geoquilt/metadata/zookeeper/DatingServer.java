@@ -2,12 +2,12 @@ package org.geoquilt.metadata.zookeeper;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.time.InstantSource;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.time.Duration;
 import org.apache.jute.Record;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.StatPersisted;
 import org.apache.zookeeper.proto.SetDataRequest;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.PrepRequestProcessor;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.RequestProcessor;
@@ -17,6 +17,7 @@ import org.apache.zookeeper.server.quorum.LeaderRequestProcessor;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.txn.TxnHeader;
+import org.geoquilt.metadata.zookeeper.TransactionClock.Dating;
 
 /**
  * A leader's server that dates transactions by a {@link TransactionClock}, in place of its own
@@ -24,15 +25,8 @@ import org.apache.zookeeper.txn.TxnHeader;
  * transaction is prepared, and this replaces ZooKeeper's processor for that step.
  */
 public final class DatingServer extends LeaderZooKeeperServer {
-  /**
-   * What the times are taken from, and which of them matter.
-   *
-   * @param head the entry that every commit replaces
-   * @param barrier the entry that is replaced to learn the time
-   */
-  public record Dating(InstantSource clock, String head, String barrier) {
-    static final Dating LOCAL = new Dating(InstantSource.system(), "/", "/");
-  }
+  /** At the start of a term, commits wait at most this long for a clock that has not settled. */
+  private static final Duration SETTLING_LIMIT = Duration.ofSeconds(3);
 
   private final Dating dating;
   private volatile Preparer preparer;
@@ -60,6 +54,11 @@ public final class DatingServer extends LeaderZooKeeperServer {
   @Override
   public void submitLearnerRequest(Request request) {
     preparer.processRequest(request);
+  }
+
+  private StatPersisted statOf(String path) {
+    DataNode node = getZKDatabase().getNode(path);
+    return node == null ? new StatPersisted() : node.stat;
   }
 
   /** ZooKeeper offers no way to reach the later processors, nor to make them. */
@@ -90,13 +89,13 @@ public final class DatingServer extends LeaderZooKeeperServer {
   private final class Preparer extends PrepRequestProcessor {
     private final TransactionClock clock =
         new TransactionClock(
-            dating.clock(),
-            Stream.of(dating.head(), dating.barrier())
-                .map(getZKDatabase()::getNode)
-                .filter(Objects::nonNull)
-                .mapToLong(node -> TransactionClock.micros(node.stat.getMtime()))
-                .reduce(0, Math::max));
+            dating,
+            () -> TransactionClock.micros(statOf(dating.head()).getMtime()),
+            statOf(dating.barrier()).getMzxid() > statOf(dating.head()).getMzxid()
+                ? TransactionClock.micros(statOf(dating.barrier()).getMtime())
+                : 0);
 
+    private final long began = System.nanoTime();
     private long dated = -1;
 
     Preparer(PrepRequestProcessor replaced) {
@@ -107,16 +106,22 @@ public final class DatingServer extends LeaderZooKeeperServer {
     @Override
     protected void pRequest2Txn(int type, long zxid, Request request, Record step)
         throws KeeperException, IOException, RequestProcessorException {
-      // In this order: a read that does not wait for the commit has begun before its time.
-      if (step instanceof SetDataRequest change && change.getPath().equals(dating.head())) {
-        lastOfHead = zxid;
-      }
+      String path = step instanceof SetDataRequest change ? change.getPath() : "";
       if (request.getHdr() == null) {
         request.setHdr(new TxnHeader(request.sessionId, request.cxid, zxid, 0, type));
       }
+      if (path.equals(dating.head())) {
+        if (!dating.isSettled().getAsBoolean()
+            && System.nanoTime() - began < SETTLING_LIMIT.toNanos()) {
+          // Its writer takes this for a lost race, and tries again.
+          throw new KeeperException.BadVersionException(path);
+        }
+        // In this order: a read that does not wait for the commit has begun before its time.
+        lastOfHead = zxid;
+      }
       if (dated != zxid) {
         dated = zxid;
-        request.getHdr().setTime(clock.next());
+        request.getHdr().setTime(clock.next(path));
       }
       super.pRequest2Txn(type, zxid, request, step);
     }

@@ -106,7 +106,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
   private final Consumer<Throwable> onFatalError;
   private final AtomicBoolean hasFailed = new AtomicBoolean();
   private final IntPredicate mayFollow;
-  private final DatingServer.Dating dating;
+  private final TransactionClock.Dating dating;
   private final Thread thread;
   private volatile FailStopPeer peer;
   private volatile Leadership leadership;
@@ -134,7 +134,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         bind,
         certificates,
         _ -> true,
-        DatingServer.Dating.LOCAL,
+        TransactionClock.Dating.LOCAL,
         _ -> onFatalError.run());
   }
 
@@ -152,7 +152,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
       InetSocketAddress bind,
       Optional<Certificates> certificates,
       IntPredicate mayFollow,
-      DatingServer.Dating dating,
+      TransactionClock.Dating dating,
       Consumer<Throwable> onFatalError) {
     this.dating = dating;
     this.mayFollow = mayFollow;

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** A metadata store in one process's memory, for a cluster that keeps nothing. Thread-safe. */
 public final class MemoryStore {
@@ -15,16 +15,16 @@ public final class MemoryStore {
 
   private final List<Watch> watches = new ArrayList<>();
   private final TreeMap<String, MetadataStore.Entry> entries;
-  private final LongSupplier micros;
+  private final ToLongFunction<String> micros;
   private long sessions;
 
   /** It begins with these entries, whose sessions never end. */
   public MemoryStore(Map<String, MetadataStore.Entry> stored) {
-    this(stored, () -> 0);
+    this(stored, _ -> 0);
   }
 
-  /** One that also gives each transaction a time. */
-  public MemoryStore(Map<String, MetadataStore.Entry> stored, LongSupplier micros) {
+  /** One that also gives each transaction a time, by the path of its first step. */
+  public MemoryStore(Map<String, MetadataStore.Entry> stored, ToLongFunction<String> micros) {
     entries = new TreeMap<>(stored);
     this.micros = micros;
   }
@@ -42,7 +42,7 @@ public final class MemoryStore {
   private boolean apply(List<StoreOperation> operations, long session) {
     Map<String, MetadataStore.Entry> before = new HashMap<>();
     operations.forEach(operation -> before.put(operation.path(), entries.get(operation.path())));
-    long time = micros.getAsLong();
+    long time = operations.isEmpty() ? 0 : micros.applyAsLong(operations.getFirst().path());
     for (StoreOperation operation : operations) {
       if (!perform(operation, session, time)) {
         before.forEach((path, old) -> entries.compute(path, (_, _) -> old));

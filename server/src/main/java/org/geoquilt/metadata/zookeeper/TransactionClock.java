@@ -5,11 +5,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * Gives the transactions of one leader's term their times, in microseconds since 1970. Each is
- * later than the one before, also of earlier terms, unless the clock has been set back by more than
- * {@link #LEAST_SETBACK}. For one thread.
+ * Gives the transactions of one leader's term their times, in microseconds since 1970. Those of
+ * commits and barriers rise, also across terms. They go back only with a clock that is more than
+ * {@link #LEAST_SETBACK} behind the last commit, so the commits' times show each setback. For one
+ * thread.
  */
 public final class TransactionClock {
   /** Times wait for a clock that is behind them by no more than this. */
@@ -18,18 +21,56 @@ public final class TransactionClock {
   /** ZooKeeper's own times are in milliseconds, and stay below this until the year 5138. */
   private static final long LEAST_MICROS = 100_000_000_000_000L;
 
-  private final InstantSource clock;
-  private long last;
-
-  /** The next time follows the given one, which is that of an earlier term. */
-  public TransactionClock(InstantSource clock, long lastMicros) {
-    this.clock = clock;
-    last = lastMicros;
+  /**
+   * What the times are taken from, and which of them must rise.
+   *
+   * @param isSettled whether the clock has been compared with others since the process started
+   * @param head the entry that every commit replaces
+   * @param barrier the entry that is replaced to close a time
+   */
+  public record Dating(
+      InstantSource clock, BooleanSupplier isSettled, String head, String barrier) {
+    static final Dating LOCAL = new Dating(InstantSource.system(), () -> true, "/", "/");
   }
 
-  public long next() {
-    long now = Math.max(LEAST_MICROS, ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()));
-    last = isSetback(last, now) ? now : Math.max(now, last + 1);
+  private final Dating dating;
+  private final LongSupplier head;
+  private long last;
+  private long closed;
+
+  /**
+   * Goes on from the times of earlier terms.
+   *
+   * @param head gives the time of the stored head
+   * @param closed the time of the barrier if that was written after the head, and otherwise 0
+   */
+  public TransactionClock(Dating dating, LongSupplier head, long closed) {
+    this.dating = dating;
+    this.head = head;
+    this.closed = closed;
+    last = closed > 0 ? closed : head.getAsLong();
+  }
+
+  /** Returns the time for a transaction whose first step is on this entry. */
+  public long next(String path) {
+    long now =
+        Math.max(LEAST_MICROS, ChronoUnit.MICROS.between(Instant.EPOCH, dating.clock.instant()));
+    if (!path.equals(dating.head) && !path.equals(dating.barrier)) {
+      return now;
+    }
+    // A closed time stays closed until a commit has been dated after it.
+    if (isSetback(last, now) && head.getAsLong() > closed) {
+      last = now;
+      closed = 0;
+    } else {
+      last = Math.max(now, last + 1);
+    }
+    if (path.equals(dating.barrier)) {
+      closed = last;
+    } else if (!isSetback(head.getAsLong(), last)) {
+      // A barrier may have gone back, and the clock have nearly caught up since.
+      last = Math.max(last, head.getAsLong() + 1);
+    }
     return last;
   }
 

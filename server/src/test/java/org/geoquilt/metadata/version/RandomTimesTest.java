@@ -32,7 +32,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomTimesTest {
   private Instant now = Instant.parse("2040-01-01T00:00:00Z");
   private Duration error = Duration.ZERO;
-  private final TransactionClock clock = new TransactionClock(() -> now.plus(error), 0);
+  private long headMicros;
+  private final TransactionClock clock =
+      new TransactionClock(
+          new TransactionClock.Dating(
+              () -> now.plus(error), () -> true, CatalogEntries.HEAD, CommitTimes.BARRIER),
+          () -> headMicros,
+          0);
   private final MemoryStore store = new MemoryStore(Map.of(), this::tick);
   private final Catalog catalog = new Catalog(store.connect());
   private final CommitTimes times = new CommitTimes(new CatalogEntries(store.connect()), 1000, 7);
@@ -40,9 +46,11 @@ class RandomTimesTest {
   /** The latest version at some true times. */
   private final TreeMap<Instant, Long> moments = new TreeMap<>();
 
-  private long tick() {
+  private long tick(String path) {
     now = now.plusNanos(50_000);
-    return clock.next();
+    long micros = clock.next(path);
+    headMicros = path.equals(CatalogEntries.HEAD) ? micros : headMicros;
+    return micros;
   }
 
   @BeforeEach
@@ -122,11 +130,39 @@ class RandomTimesTest {
 
     List<Instant> known = new ArrayList<>(before.subList(0, 59));
     known.addAll(after);
+    Instant jumped = before.getLast();
     assertThat(known.stream().filter(time -> resolve(time).isEmpty()))
-        .as("only the seconds that the clocks showed twice are unknown")
-        .hasSizeLessThanOrEqualTo(Math.abs(seconds) < 60 ? 8 : 0);
+        .as("only times that the clocks showed twice, after a short setback, are unknown")
+        .allMatch(
+            time ->
+                Math.abs(seconds) < 3600
+                    && Duration.between(jumped, time).abs().toSeconds() < Math.abs(seconds) + 5);
     known.forEach(
         time -> resolve(time).ifPresent(found -> assertThat(found).isEqualTo(moments.get(time))));
+  }
+
+  /** All clocks go back for good, by less than the last commit's age or by more. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void testResolvedTimeIsRefusedRatherThanChangedByASetback(long seed) {
+    Random random = new Random(seed);
+    for (int step = 0; step < 400; step++) {
+      switch (random.nextInt(20)) {
+        case 0 -> error = error.minusSeconds(random.nextInt(1, 60));
+        case 1, 2, 3 -> commit();
+        case 4 -> times.archive(catalog.latest().version(), catalog.latest().history());
+        default -> {
+          Instant time = now.plus(error);
+          resolve(time).ifPresent(version -> moments.put(time, version));
+        }
+      }
+      now = now.plusMillis(random.nextInt(1, 8000));
+    }
+    now = now.plus(Duration.ofHours(1));
+    assertThat(moments).hasSizeGreaterThan(50);
+    moments.forEach(
+        (time, version) ->
+            resolve(time).ifPresent(found -> assertThat(found).as("%s", time).isEqualTo(version)));
   }
 
   @Test
