@@ -230,9 +230,15 @@ final class StatementBindings implements Bindings {
     }
   }
 
-  /** In a view, a whole query is either a step of a recursion or that of a refresh. */
+  /**
+   * In a view, a whole query is either a step of a recursion or that of a refresh. An export keeps
+   * the order of loading even where no place is to be hidden.
+   */
   @Override
   public boolean mustHideOrderOf(Plan rows) {
+    if (storesRows && withRows && environment.exportsRows()) {
+      return Scan.allIn(rows).findAny().isPresent();
+    }
     return (storesRows || viewDepth > 0 || (sendsRows() && access.rights().conceals()))
         && mayFollowPlaces(rows);
   }
