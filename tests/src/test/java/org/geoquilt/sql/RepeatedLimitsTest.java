@@ -64,6 +64,12 @@ class RepeatedLimitsTest {
   }
 
   @Test
+  void testSubqueryOfARandomSampleIsAnswered() {
+    String sample = "SELECT (SELECT a.k + 1 UNION SELECT a.k + 1) FROM t a ORDER BY random() LIMIT 2";
+    assertThat(Transcript.answer(connection, sample)).endsWith("[1, 1]");
+  }
+
+  @Test
   void testPagesHaveEachRowOnce() {
     for (int page = 0; page < 40; page++) {
       assertThat(Transcript.answer(connection, "SELECT id, geom FROM t LIMIT 1 OFFSET " + page))
