@@ -68,8 +68,8 @@ final class DependentJoin {
   }
 
   /**
-   * The values, from below the steps that only add other columns, such as earlier subqueries, and from
-   * below a limit, whose keys may be drawn by chance.
+   * The values, from below the steps that only add other columns, such as earlier subqueries, and
+   * from below a limit, whose keys may be drawn by chance.
    */
   private static Plan source(Plan plan, List<Expr> values) {
     if (plan instanceof Project(Plan input, List<Expr> columns)) {
