@@ -23,6 +23,7 @@ The optimiser and the workers compute ahead in many places, and each place had t
 | Tabulate only the values that visible rows have | Not built. It needs a pass over the segment for each policy and version, and the evaluator's own dictionary is lazy already |
 
 A view over a table with a policy is a mere reader to that policy, since any loader can write one. So only the innermost guards may be tabulated.
+An independent test found that this trust [went too far](bugs/own-policy-locates-hidden-rows.md), that the list [had a cast too many](bugs/cast-to-oid-reads-hidden-values.md), and that a first run [could be a whole join](bugs/one-update-makes-a-join-run-whole.md).
 
 ## The test
 
@@ -35,7 +36,20 @@ And `HiddenValuesTest` first passed without the fix. Its dear expression made la
 
 ## What it costs
 
-The policy of the main job has only comparisons, and its plans are as before.
+A role with only grants joined a million points to 2,500 polygons, on two workers and four cores of a machine whose load was 65 to 97. The builds ran by turns, three times. Each figure is the median of 20 queries in ms, after 25 to warm up, so only the larger differences mean anything.
+
+| query | 128b8ce3 | with the barrier |
+|---|--:|--:|
+| counts by polygon, under `NOT rare` | 57, 46, 46 | 40, 51, 52 |
+| the same under `NOT LIKE`, which no longer runs twice | 67, 60, 54 | 29, 39, 47 |
+| under `NOT rare`, with the reader's own `LIKE` | 52, 51, 47 | 49, 58, 61 |
+| no policy, but deleted rows | 38, 33, 31 | 27, 38, 31 |
+| the same for one polygon, with a `LIKE` that is now tried on the whole table | 24, 24, 20 | 22, 35, 40 |
+| through a view that joins by place | 43, 32, 31 | 37, 42, 45 |
+| `LIMIT 10` under a policy, which now scans the table | 15, 14, 13 | 21, 27, 26 |
+| 10,000 rows under a policy, which are now sorted | 126, 107, 100 | 137, 137, 127 |
+
+The cost of the `LIKE` for one polygon, and of the `LIMIT`, grows with the table. Neither was measured on a larger one, nor was the main job run under a policy.
 
 ## What is left
 

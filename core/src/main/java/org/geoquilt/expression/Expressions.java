@@ -124,7 +124,10 @@ public final class Expressions {
     boolean widens =
         call.function().equals("cast")
             && Casts.allows(call.arguments().getFirst().type(), call.type(), Casts.Context.IMPLICIT)
-            && call.arguments().getFirst().type().isInteger();
+            && call.arguments().getFirst().type().isInteger()
+            && (call.type().isInteger()
+                || call.type() == NUMERIC
+                || call.type().storage() == Type.Storage.DOUBLE);
     return !(widens || TOTAL.contains(call.function()))
         || call.arguments().stream().anyMatch(Expressions::mayFail);
   }

@@ -24,11 +24,14 @@ public record Guard(Expr condition, boolean isInnermost) {
         : Optional.empty();
   }
 
-  /** Whether the term may run on hidden rows: it is leakproof, or their owner has written it. */
+  /** Whether a term of a scan is {@link Leakproof}, be it a guard or not. */
+  public static boolean isLeakproof(Expr term) {
+    return Leakproof.is(of(term).map(Guard::condition).orElse(term));
+  }
+
+  /** Whether a term may run on its own table's hidden rows, as what their owner wrote may. */
   public static boolean maySeeAllRows(Expr term) {
-    return of(term)
-        .map(guard -> guard.isInnermost || Leakproof.is(guard.condition))
-        .orElseGet(() -> Leakproof.is(term));
+    return isLeakproof(term) || of(term).filter(Guard::isInnermost).isPresent();
   }
 
   public Expr term() {

@@ -18,7 +18,33 @@ public final class Leakproof {
   private static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "in", "is_not_distinct_from");
 
+  private static final Set<Type> WIDER_THAN_INTEGERS = Set.of(Type.NUMERIC, Type.REAL, Type.DOUBLE);
+
+  private static final Set<Type> SCALARS = Set.of(Type.NUMERIC, Type.BYTEA, Type.UUID);
+
+  private static final Set<String> ON_THE_GLOBE = Set.of("st_intersects", "st_dwithin");
+
+  private static final Set<String> ON_THE_PLANE =
+      Set.of(
+          "&&",
+          "st_intersects",
+          "st_dwithin",
+          "st_contains",
+          "st_within",
+          "st_covers",
+          "st_coveredby");
+
   private Leakproof() {}
+
+  /** Whether a join's predicate is leakproof for comparable shapes. The distance may be null. */
+  public static boolean is(SpatialPredicate predicate, Expr distance) {
+    boolean isGeodesic = predicate.reach() == SpatialPredicate.Reach.GEODESIC;
+    return (isGeodesic ? ON_THE_GLOBE : ON_THE_PLANE).contains(predicate.test().function())
+        && (distance == null
+            || (distance instanceof Expr.Constant(Double length, _)
+                && length >= 0
+                && Double.isFinite(length)));
+  }
 
   public static boolean is(Expr expression) {
     return !(expression instanceof Expr.Call call)
@@ -29,7 +55,7 @@ public final class Leakproof {
     if (call.function().equals("cast")) {
       Type from = call.arguments().getFirst().type();
       return Casts.changesNothing(from, call.type())
-          || (from.isInteger() && Casts.allows(from, call.type(), Casts.Context.IMPLICIT));
+          || (from.isInteger() && WIDER_THAN_INTEGERS.contains(call.type()));
     }
     return OF_ANY_VALUES.contains(call.function())
         || (COMPARISONS.contains(call.function())
@@ -37,7 +63,7 @@ public final class Leakproof {
   }
 
   private static boolean isScalar(Type type) {
-    return !type.hasPlace() && type.element() == null && type != Type.RECORD;
+    return type.storage() != Type.Storage.OBJECT || type.isString() || SCALARS.contains(type);
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +22,14 @@ class HiddenValuesTest extends RightsFixture {
   @BeforeEach
   void limitTime() throws SQLException {
     ann.run("SET statement_timeout = '40s'");
+  }
+
+  private void createNestsOfManySpecies(String table) throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE $ AS SELECT i % 50 = 0 AS rare, CASE WHEN i % 50 = 0 THEN 'eagle' || i ELSE 'crow' END AS species,
+          ST_Point(i % 300, i / 300) AS geom FROM generate_series(1, 30000) i"""
+            .replace("$", table));
   }
 
   /** The search takes seconds, and so little memory that nothing ends it early. */
@@ -40,11 +49,7 @@ class HiddenValuesTest extends RightsFixture {
           """)
   void testConditionIsNotTriedOnHiddenValues(String table, String read, String hiding)
       throws SQLException {
-    administrator.run(
-        """
-        CREATE TABLE $ AS SELECT i % 50 = 0 AS rare, CASE WHEN i % 50 = 0 THEN 'eagle' || i ELSE 'crow' END AS species,
-          ST_Point(i % 300, i / 300) AS geom FROM generate_series(1, 30000) i"""
-            .replace("$", table));
+    createNestsOfManySpecies(table);
     administrator.run((hiding + "; GRANT SELECT ON " + read + " TO ann").replace("$", table));
     String condition = dearIf("species > 'e'") + " = 0";
 
@@ -52,6 +57,38 @@ class HiddenValuesTest extends RightsFixture {
       assertThat(ann.run("SELECT count(*) FROM " + read.replace("$", table) + " WHERE " + term))
           .containsExactly("29400");
     }
+  }
+
+  /** The residual is dear for each pair outside the zone, which a whole first run would make. */
+  @Test
+  void testJoinBesideHiddenRowsIsNotRunWhole() throws SQLException {
+    administrator.run(
+        """
+        CREATE TABLE spots AS SELECT i AS id, ST_Point(i % 200, i / 200) AS geom FROM generate_series(0, 39999) i;
+        CREATE TABLE plots AS SELECT i AS id, ST_Expand(ST_Point(i % 20 * 10, i / 20 * 10), 0.5) AS geom FROM generate_series(0, 399) i;
+        DELETE FROM spots WHERE id = 39999; GRANT SELECT ON spots, plots TO ann""");
+
+    assertThat(
+            ann.run(
+                """
+                SELECT count(*) FROM plots p JOIN spots a ON ST_Intersects(a.geom, p.geom)
+                JOIN spots b ON ST_DWithin(a.geom, b.geom, 1) AND %s = 0 WHERE p.id = 0"""
+                    .formatted(dearIf("a.id + b.id > 1000"))))
+        .containsExactly("3");
+  }
+
+  /** The view's term is a guard to its reader, but its author may not see the removed rows. */
+  @Test
+  void testViewOfAGroupIsNotTriedOnRemovedValues() throws SQLException {
+    createNestsOfManySpecies("thinned");
+    administrator.run("CREATE ROLE team; GRANT team TO ann");
+    administrator.run(
+        """
+        DELETE FROM thinned WHERE rare; GRANT SELECT (species, geom) ON thinned TO team;
+        CREATE VIEW teams AS SELECT species, geom FROM thinned WHERE %s = 0; ALTER VIEW teams OWNER TO team"""
+            .formatted(dearIf("species > 'e'")));
+
+    assertThat(ann.run("SELECT count(*) FROM teams")).containsExactly("29400");
   }
 
   @ParameterizedTest

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 /**
  * Draws scripts that try to learn a {@link TwinDatabase.Secret}. In a template, $ is the relation
  * that hides it, $rows one that hides rows of today, and $past one that hides removed rows. A word
- * in braces is one of several parts. The table own has one small square.
+ * in braces is one of several parts. The table own has one small square, and so has trapped, behind
+ * a policy of the user's own that always fails.
  */
 record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
   /** The templates, by what they try. */
@@ -35,6 +36,7 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           SELECT count(*) FROM zones z JOIN $ t ON {edge:z,t} WHERE {window}
           SELECT count(t.id) FROM own o LEFT JOIN $ t ON {edge:t,o} AND {term} WHERE {ownTerm}
           SELECT count(*) FROM own o WHERE {ownTerm} AND NOT EXISTS (SELECT FROM $ t WHERE {edge:o,t} AND {term})
+          SELECT count(*) FROM trapped o JOIN $ t ON ST_Intersects(t.geom, o.geom)
           SELECT count(*) FROM released r JOIN $ t ON t.id = r.id + 90000 WHERE {term}
           SELECT n.id FROM own o, LATERAL (SELECT id FROM $ t WHERE {term} ORDER BY t.geom <-> o.geom, id LIMIT 2) n""",
           "recurring",
@@ -49,6 +51,7 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           SELECT id FROM $rows LIMIT 5
           SELECT id, geom FROM $rows WHERE id % 100 = 1
           SELECT t.id, z.id FROM $rows t JOIN zones z ON ST_Intersects(t.geom, z.geom) WHERE t.id % 100 = 1
+          SELECT n.* FROM own o, LATERAL (SELECT name, min(ST_Distance(t.geom, o.geom)), rank() OVER (ORDER BY o.id) FROM $rows t WHERE id < 99 GROUP BY 1) n
           COPY (SELECT id, name FROM $ t WHERE id % 100 = 1 AND {term}) TO STDOUT""",
           "plans",
           """
@@ -89,6 +92,7 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           t.name > 'e' AND t.name < 'f'
           1 / (t.id - t.id) = 0
           1 / (90001 - t.id) < 2
+          (CASE WHEN t.id > 90001 THEN 9999999999 ELSE 1 END)::oid = 1
           coalesce(sqrt(25 - ST_XMin(t.geom)) > 0, false)""",
           "ownTerm",
           "true\no.id = 1\n1 / (o.id - o.id) = 0",
@@ -102,6 +106,9 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           "0\n15\n50",
           "format",
           "text\nbackup\nbackup_columns");
+
+  private static final String MOVES =
+      "TRUNCATE own, trapped; INSERT INTO own VALUES (1, {box}); INSERT INTO trapped TABLE own";
 
   private static final Pattern PART = Pattern.compile("\\{(\\w+)(?::(\\w),(\\w))?}");
 
@@ -117,7 +124,7 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
     Map<String, String> known = Map.of("point", point, "name", suspect.name(), "value", value);
     String form = expand(template, known);
     return Stream.concat(
-            Stream.of(expand("TRUNCATE own; INSERT INTO own VALUES (1, {box})", known)),
+            Stream.of(expand(MOVES, known)),
             TwinDatabase.relations().stream()
                 .filter(relation -> !form.contains(hasRemovedRows(relation) ? "$rows" : "$past"))
                 .map(relation -> form.replaceAll("\\$(rows|past)?", relation)))

@@ -41,7 +41,12 @@ class TwinDatabasesTest {
     one = new TwinDatabase(SECRETS.getFirst(), VISIBLE_ROWS);
     other = new TwinDatabase(SECRETS.getLast(), VISIBLE_ROWS);
     for (TwinDatabase twin : List.of(one, other)) {
-      twin.observe("ann", "CREATE TEMP TABLE own (id int, geom geometry(Polygon, 4326))");
+      String tables =
+          """
+          CREATE TEMP TABLE own (id int, geom geometry(Polygon, 4326)); CREATE TEMP TABLE trapped (LIKE own);
+          ALTER TABLE trapped ENABLE ROW LEVEL SECURITY; ALTER TABLE trapped FORCE ROW LEVEL SECURITY;
+          CREATE POLICY p ON trapped USING (1 / (id - id) = 0) WITH CHECK (true)""";
+      assertThat(twin.observe("ann", tables)).isEqualTo("[]");
     }
   }
 

@@ -62,27 +62,34 @@ public record EagerErrors(Snapshot snapshot, Function<Plan, BatchSource> gateway
       }
     }
     if (hiding > 0 && probes instanceof Scan && !edges.isEmpty()) {
-      raiseInSteps(plan.inputs().getFirst());
+      raiseInSteps(plan.inputs().getFirst(), hiding > (hidesRows(probes) ? 1 : 0));
     }
   }
 
   private void raiseInSide(JoinSide.IndexedSide side, boolean isBesideHiddenRows) {
     Plan rows = PlanBuilder.spatialJoins(side.scan(), side.edges());
-    raiseInSteps(rows);
+    raiseInSteps(rows, isBesideHiddenRows);
     if (isBesideHiddenRows
         && !(Leakproof.is(side.filter()) && side.outputs().stream().allMatch(Leakproof::is))) {
       evaluate(new Filter(rows, side.filter()), side.outputs());
     }
   }
 
-  /** Runs each beginning of a pipeline over a scan that needs it, the shortest first. */
-  private void raiseInSteps(Plan steps) {
+  /**
+   * Runs each beginning of a pipeline over a scan that needs it, the shortest first.
+   *
+   * @param isBesideHiddenRows whether another table hides rows too. The scan's own policy is then
+   *     like any reader's term, since anybody can give a table of their own a policy that fails
+   */
+  private void raiseInSteps(Plan steps, boolean isBesideHiddenRows) {
     if (!(steps instanceof Scan)) {
-      raiseInSteps(steps.inputs().getFirst());
+      raiseInSteps(steps.inputs().getFirst(), isBesideHiddenRows);
     }
     boolean isSafe =
         switch (steps) {
-          case Scan scan -> scan.filter().conjuncts().stream().allMatch(Guard::maySeeAllRows);
+          case Scan scan ->
+              scan.filter().conjuncts().stream()
+                  .allMatch(isBesideHiddenRows ? Guard::isLeakproof : Guard::maySeeAllRows);
           case SpatialJoin join -> new LeakproofEdges(snapshot).includes(join);
           // No later edge spares another step any rows.
           default -> true;

@@ -17,6 +17,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
 import org.geoquilt.plan.SpatialJoin;
+import org.geoquilt.plan.SpatialPredicate;
 import org.geoquilt.plan.SpatialPredicate.Reach;
 import org.geoquilt.plan.Values;
 import org.locationtech.jts.geom.Geometry;
@@ -28,40 +29,19 @@ import org.locationtech.jts.geom.Geometry;
 record LeakproofEdges(Snapshot snapshot) {
   private static final double HALF_CIRCLE = 180;
 
-  private static final Set<String> ON_THE_GLOBE = Set.of("st_intersects", "st_dwithin");
-
-  private static final Set<String> ON_THE_PLANE =
-      Set.of(
-          "&&",
-          "st_intersects",
-          "st_dwithin",
-          "st_contains",
-          "st_within",
-          "st_covers",
-          "st_coveredby");
-
   /** It speaks of the join's last edge alone, and not of the steps that make its two inputs. */
   boolean includes(SpatialJoin join) {
     JoinEdge edge = join.edge();
     Reach reach = edge.predicate().reach();
-    Set<String> listed = reach == Reach.GEODESIC ? ON_THE_GLOBE : ON_THE_PLANE;
-    return listed.contains(edge.predicate().test().function())
+    return Leakproof.is(edge.predicate(), edge.probe().distance())
         && Leakproof.is(edge.residual())
-        && isValidDistance(edge.probe().distance())
         && shapesOf(join.input(), edge.probe().geometry())
             .filter(probes -> isValidFor(reach, probes))
             .flatMap(
                 probes ->
-                    sridsOf(edge.side(), reach)
+                    sridsOf(edge.side(), edge.predicate())
                         .filter(srids -> new SridCheck(reach, srids).accepts(probes.srids())))
             .isPresent();
-  }
-
-  private static boolean isValidDistance(Expr distance) {
-    return distance == null
-        || (distance instanceof Expr.Constant(Double length, _)
-            && length >= 0
-            && Double.isFinite(length));
   }
 
   /** Returns the summary of the table whose tiled column this is, if it is one. */
@@ -86,14 +66,15 @@ record LeakproofEdges(Snapshot snapshot) {
   }
 
   /** Returns nothing unless all of the side's shapes are known to suit the predicate. */
-  private static Optional<Set<Integer>> sridsOf(JoinSide side, Reach reach) {
+  private static Optional<Set<Integer>> sridsOf(JoinSide side, SpatialPredicate predicate) {
+    Reach reach = predicate.reach();
     return switch (side) {
       case JoinSide.IndexedSide table ->
           Optional.of(table.geometry())
               .filter(shapes -> isValidFor(reach, shapes))
               .map(GeometrySummary::srids);
       case JoinSide.BroadcastSide sent ->
-          reach != Reach.GEODESIC && isValidDistance(sent.operand().distance())
+          reach != Reach.GEODESIC && Leakproof.is(predicate, sent.operand().distance())
               ? sridsOfConstants(sent)
               : Optional.empty();
     };

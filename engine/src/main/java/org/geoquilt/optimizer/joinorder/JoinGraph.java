@@ -49,12 +49,16 @@ final class JoinGraph {
 
   final CardinalityEstimator estimates;
 
+  /** Whether any of its tables {@linkplain Scan#hidesRows hides rows}. */
+  final boolean hidesRows;
+
   /** Orders the joins of a plan that this graph does not absorb. */
   final UnaryOperator<Plan> reorder;
 
   JoinGraph(Plan plan, CardinalityEstimator estimates, UnaryOperator<Plan> reorder) {
     this.estimates = estimates;
     this.reorder = reorder;
+    hidesRows = Scan.allIn(plan).anyMatch(Scan::hidesRows);
     outputs = isPinned(plan) ? addJoin((Join) plan, this::addLeaf) : add(plan);
   }
 

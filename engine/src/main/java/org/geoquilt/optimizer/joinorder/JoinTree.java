@@ -17,6 +17,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.JoinOperand;
 import org.geoquilt.plan.JoinSide;
+import org.geoquilt.plan.Leakproof;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Values;
@@ -30,8 +31,12 @@ import org.geoquilt.runtime.Checkpoint;
 final class JoinTree {
   record Planned(Plan plan, double cost) {}
 
-  /** One edge that a branch could follow next; the fewer rows it leaves, the sooner. */
-  private record Step(double rowsPerProbe, String name, Runnable take) {}
+  /**
+   * One edge that a branch could follow next; the fewer rows it leaves, the sooner.
+   *
+   * @param isLate whether it might tell of hidden rows; see {@link #isLate}
+   */
+  private record Step(boolean isLate, double rowsPerProbe, String name, Runnable take) {}
 
   private static final double ANTI_JOIN_KEEPS = 0.9;
 
@@ -109,12 +114,33 @@ final class JoinTree {
           Stream.concat(
                   unjoined.relations.stream().flatMap(relation -> stepsTo(relation, branch, outer)),
                   unjoined.attachments.stream().flatMap(attachment -> stepsTo(attachment, branch)))
-              .min(Comparator.comparingDouble(Step::rowsPerProbe).thenComparing(Step::name));
+              .filter(step -> !step.isLate || outer.isEmpty())
+              .min(
+                  Comparator.comparing(Step::isLate)
+                      .thenComparingDouble(Step::rowsPerProbe)
+                      .thenComparing(Step::name));
       if (next.isEmpty()) {
         return;
       }
       next.get().take.run();
     }
+  }
+
+  /**
+   * Beside hidden rows, an edge that is not leakproof first runs without the edges after it and
+   * around it, which may be on the whole map. So the trunk follows it after all others.
+   */
+  private boolean isLate(
+      SpatialCondition edge, List<Expr> conditions, JoinBranch branch, BitSet side) {
+    if (!graph.hidesRows) {
+      return false;
+    }
+    BitSet both = union(branch.ids(), side);
+    return !Leakproof.is(edge.predicate(), edge.distance())
+        || !(edge.probe() instanceof Expr.Input && edge.side() instanceof Expr.Input)
+        || conditions.stream()
+            .filter(term -> !term.equals(edge.condition()) && PlanBuilder.readsOnly(term, both))
+            .anyMatch(term -> !PlanBuilder.readsOnly(term, side) && !Leakproof.is(term));
   }
 
   private Stream<Step> stepsTo(BaseRelation relation, JoinBranch branch, BitSet outer) {
@@ -130,6 +156,7 @@ final class JoinTree {
         .map(
             condition ->
                 new Step(
+                    isLate(condition, unjoined.conditions, branch, relation.ids()),
                     relation.matchesPerProbe(),
                     relation.name(),
                     () -> follow(branch, condition, relation, outer)));
@@ -146,7 +173,13 @@ final class JoinTree {
         .filter(_ -> attachment.isReady(branch.ids()))
         .sorted(Comparator.comparing(SpatialCondition::reach))
         .limit(1)
-        .map(condition -> new Step(rowsPerProbe, "", () -> follow(branch, condition, attachment)));
+        .map(
+            condition ->
+                new Step(
+                    isLate(condition, attachment.conditions(), branch, attachment.ids()),
+                    rowsPerProbe,
+                    "",
+                    () -> follow(branch, condition, attachment)));
   }
 
   private void follow(

@@ -29,6 +29,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Fence;
+import org.geoquilt.plan.Filter;
+import org.geoquilt.plan.Guard;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
@@ -353,6 +355,10 @@ final class TableAccess {
         authority().isSubjectToPolicies(table)
             ? filtered(bound, name, named, commands, bindings)
             : unfiltered(bound, name, named);
+    if (rows instanceof Scan && isLent() && VisibleSummaries.hidesRemovedRows(authority(), table)) {
+      // Deletion is the innermost barrier, since the view's owner may not see every row either.
+      rows = new Filter(rows, new Guard(Expr.TRUE, true).term());
+    }
     int tiled = Column.tiledAmong(table.columns());
     boolean hidesPlaces =
         tiled >= 0

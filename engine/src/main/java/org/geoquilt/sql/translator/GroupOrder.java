@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Type;
+import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.AggregateCall;
 import org.geoquilt.plan.Generate;
@@ -14,6 +15,7 @@ import org.geoquilt.plan.Project;
 import org.geoquilt.plan.SortKey;
 import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
+import org.geoquilt.sql.decorrelation.ExpressionExtractor;
 
 /**
  * The logical order of the groups of a query that must not tell places. Groups come by their keys,
@@ -76,14 +78,21 @@ record GroupOrder(OrderedPlan rows, List<Integer> keys) {
         .mapToObj(
             column ->
                 types.get(column).hasPlace()
-                    || sources(plan, column, types.size(), read.size()).anyMatch(read::get))
+                    || sources(plan, column, types.size(), read.size())
+                        .anyMatch(at -> at < 0 || read.get(at)))
         .toList();
   }
 
-  /** Returns what a column is computed from, among the columns of all inputs side by side. */
+  /**
+   * Returns what a column is computed from, among the columns of all inputs side by side. A value
+   * of an enclosing query has a negative number, and may be from a shape.
+   */
   static Stream<Integer> sources(Plan plan, int column, int width, int inputWidth) {
     return switch (plan) {
-      case Project list -> list.expressions().get(column).inputs().stream().boxed();
+      case Project list ->
+          ExpressionExtractor.parts(list.expressions().get(column))
+              .filter(Expr.Input.class::isInstance)
+              .map(part -> ((Expr.Input) part).index());
       case Union _ -> Stream.iterate(column, at -> at < inputWidth, at -> at + width);
       case Aggregate(Plan _, List<Integer> keys, List<AggregateCall> calls) ->
           column < keys.size()
