@@ -64,6 +64,23 @@ class RepeatedLimitsTest {
   }
 
   @Test
+  void testSubqueriesOfALongPageRunOnlyForItsRows() {
+    Transcript.answer(
+        connection, "CREATE TABLE many AS SELECT i AS id FROM generate_series(1, 6000) i");
+    String page =
+        "SELECT (SELECT max(b.k / (a.id <= 200)::int) FROM t b WHERE b.id <= a.id) FROM many a ORDER BY id LIMIT 200";
+    assertThat(Transcript.answer(connection, "SELECT count(n) FROM (" + page + ") p (n)"))
+        .endsWith("[200]");
+  }
+
+  @Test
+  void testSubqueryOfARandomSampleIsAnswered() {
+    String sample =
+        "SELECT (SELECT a.k + 1 UNION SELECT a.k + 1) FROM t a ORDER BY random() LIMIT 2";
+    assertThat(Transcript.answer(connection, sample)).endsWith("[1, 1]");
+  }
+
+  @Test
   void testPagesHaveEachRowOnce() {
     for (int page = 0; page < 40; page++) {
       assertThat(Transcript.answer(connection, "SELECT id, geom FROM t LIMIT 1 OFFSET " + page))

@@ -67,7 +67,10 @@ final class DependentJoin {
         new LateralDecorrelator(JoinKind.INNER, distinct, original.correlation().with(captured));
   }
 
-  /** The values, from below the steps that only add other columns, such as earlier subqueries. */
+  /**
+   * The values, from below the steps that only add other columns, such as earlier subqueries, and
+   * from below a limit, whose keys may be drawn by chance.
+   */
   private static Plan source(Plan plan, List<Expr> values) {
     if (plan instanceof Project(Plan input, List<Expr> columns)) {
       return source(
@@ -75,7 +78,7 @@ final class DependentJoin {
     }
     boolean addsColumns =
         plan instanceof Window || (plan instanceof Join join && join.kind() == JoinKind.LEFT);
-    if (addsColumns) {
+    if (addsColumns || plan instanceof Limit || plan instanceof Sort) {
       Plan input = plan.inputs().getFirst();
       if (values.stream()
           .flatMap(Correlation::indexes)

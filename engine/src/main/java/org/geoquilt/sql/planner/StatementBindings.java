@@ -255,12 +255,20 @@ final class StatementBindings implements Bindings {
 
   @Override
   public int tiledColumnOf(Scan scan) {
-    return environment
-        .snapshot()
-        .table(scan.table())
-        .or(() -> changedTable(scan.table()))
-        .map(table -> Column.tiledAmong(table.columns()))
-        .orElse(-1);
+    return tableOf(scan).map(table -> Column.tiledAmong(table.columns())).orElse(-1);
+  }
+
+  @Override
+  public long largestTable(Plan rows) {
+    return Scan.allIn(rows)
+        .flatMap(scan -> tableOf(scan).stream())
+        .mapToLong(Table::rows)
+        .max()
+        .orElse(0);
+  }
+
+  private Optional<Table> tableOf(Scan scan) {
+    return environment.snapshot().table(scan.table()).or(() -> changedTable(scan.table()));
   }
 
   private Optional<Table> changedTable(long id) {

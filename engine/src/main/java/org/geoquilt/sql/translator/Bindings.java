@@ -59,6 +59,9 @@ public interface Bindings {
   /** Returns where the scan's table has the column that places its rows, or -1. */
   int tiledColumnOf(Scan scan);
 
+  /** Returns how many rows the largest table under a plan has, which may only steer the plan. */
+  long largestTable(Plan rows);
+
   /** Whether the rows may come in the order of the places of some table. */
   boolean mayFollowPlaces(Plan rows);
 

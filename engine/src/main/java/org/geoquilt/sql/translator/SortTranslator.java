@@ -42,7 +42,13 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
   /**
    * The rows that a limit keeps come to one node, so more of them meet their subqueries before it.
    */
-  private static final long MOST_ROWS_LIMITED_FIRST = 100;
+  private static final long MOST_ROWS_LIMITED_FIRST = 20_000;
+
+  /** Such rows also lose their join indexes, so only a few go first whatever their table's size. */
+  private static final long FEW_ROWS = 100;
+
+  /** A row that has left its worker costs a join up to so many stored ones. */
+  private static final long COST_OF_A_MOVED_ROW = 25;
 
   /** Returns a query's rows as if it ended in an ORDER BY of its {@link DiscreetOrder}. */
   static Plan inLogicalOrder(RelationTranslator relations, RelNode query) {
@@ -170,12 +176,16 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
         .anyMatch(item -> OpaqueCalls.hasSubquery(item) && !InputFinder.bits(item).isEmpty());
   }
 
-  /** The select list of the first rows, which have lost their order on the way. */
+  /** The select list of at least the first rows, which have lost their order on the way. */
   private OrderedPlan limitedFirst(long wanted, boolean ordered) {
     LogicalProject list = (LogicalProject) node.getInput();
     SelectList items = SelectList.over(relations.at(list), list, ordered);
-    items.addWindows();
     RowScope row = items.expressions().row();
+    if (wanted > FEW_ROWS
+        && wanted * COST_OF_A_MOVED_ROW > relations.bindings().largestTable(row.plan())) {
+      return items.translate();
+    }
+    items.addWindows();
     List<SortKey> order =
         SortKey.firstOfEach(
             PlanBuilder.concat(keysAmong(items), ordered ? row.order() : List.of()));
