@@ -80,6 +80,15 @@ class RepeatedLimitsTest {
     assertThat(Transcript.answer(connection, sample)).endsWith("[1, 1]");
   }
 
+  /** A sort would read all rows, of which a late one fails. */
+  @Test
+  void testViewReadsNoMoreOfASeriesThanItsLimitNeeds() {
+    String view =
+        "CREATE VIEW few AS SELECT i FROM generate_series(1, 300000) i WHERE 1 / (300000 - i) = 0 LIMIT 2";
+    assertThat(Transcript.answer(connection, view)).isEqualTo("changed 0");
+    assertThat(Transcript.answer(connection, "TABLE few")).endsWith("[1, 2]");
+  }
+
   @Test
   void testPagesHaveEachRowOnce() {
     for (int page = 0; page < 40; page++) {

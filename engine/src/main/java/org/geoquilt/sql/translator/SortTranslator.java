@@ -73,7 +73,7 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
     boolean limited = offset > 0 || count < Long.MAX_VALUE;
     boolean picksInOrder = limited && mustPickInOrder();
     boolean needsOrder =
-        ordered || picksInOrder || (limited && distinctOn().isEmpty() && !keys().isEmpty());
+        ordered || picksInOrder || (limited && (relations.repeatable() || mayHaveTies()));
     long wanted = LongMath.saturatedAdd(offset, count);
     OrderedPlan untyped;
     if (!distinctOn().isEmpty()) {
@@ -152,13 +152,18 @@ record SortTranslator(RelationTranslator relations, LogicalSort node) {
    * first, and so need not see the rest. An OFFSET asks for a page, which must fit the others.
    */
   private boolean mustPickInOrder() {
-    return relations.repeatable()
-        || (keys().isEmpty() && !relations.captured().isEmpty())
-        || switch (relations.promise(node.getInput())) {
-          case NONE -> keys().isEmpty() && node.offset != null;
-          case NEEDS_SORT -> true;
-          case KEPT -> !relations.captured().isEmpty();
-        };
+    boolean isCorrelated = !relations.captured().isEmpty();
+    return switch (relations.promise(node.getInput())) {
+      case NONE ->
+          relations.repeatable() || (keys().isEmpty() && (isCorrelated || node.offset != null));
+      case NEEDS_SORT -> true;
+      // These arrive in their logical order, and a series may be too long to sort.
+      case KEPT -> isCorrelated || (relations.repeatable() && relations.discreet());
+    };
+  }
+
+  private boolean mayHaveTies() {
+    return distinctOn().isEmpty() && !keys().isEmpty();
   }
 
   /** As in PostgreSQL, a subquery of the select list runs only for the rows that a limit keeps. */
