@@ -14,7 +14,7 @@ and for lines the error was 0.8%. The random test had not seen it: its coordinat
 | centroid of a collection | Kept for points. Gone for other shapes |
 | hull and box of a collection | Kept. A polygon with a hole outside its box is now collected as it is |
 | hull and box of a union | Kept for points. Gone for other shapes, since a union drops collapsed parts and adds rounded crossings |
-| `DISTINCT`, `mode`, percentiles, DBSCAN, limits of groups | Unchanged. They choose among values and round nothing |
+| `DISTINCT`, `mode`, percentiles, DBSCAN, limits of groups | Kept. They choose among values and round nothing, but two of them [changed a spelling](bugs/mode-changes-its-spelling-with-the-size.md) |
 
 A group with mixed SRIDs or dimensions is united at once, and a collection of such shapes fails at every size.
 
@@ -41,5 +41,6 @@ Three workers on four cores, beside other work; the median in ms, of at least th
 | centroid of a collection of 60,000 discs | 67 | 305 |
 | centroids of 2 million points, in 50 groups | 108 | 167 |
 
+An independent test found the first pass of a collection dearer with groups of two rows: 5.5 s in place of 2.2.
 A group's lines, and a collection of other shapes than points whose centroid is read, must now fit one node, or the query fails with 53200. `ST_Extent` is the cheap way to a union's envelope.
 A union of 16 or more shapes lists its parts in another order than before, and a measure of 64 or more members may have another last digit.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rewrite of an aggregate of shapes keeps its value to the last digit, at every size. */
+/** A rewrite of an aggregate keeps its value to the last digit, at every size. */
 @Tag("slow")
 class ExactAggregatesTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
@@ -117,6 +117,33 @@ class ExactAggregatesTest {
     String answer = Transcript.answer(sql.connection(), query);
     assertThat(answer).as(query).doesNotStartWith("error XX").doesNotStartWith("error 42");
     return answer.substring(answer.indexOf('[') + 1);
+  }
+
+  /** Equal values that print differently, in groups whose keys do so too. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mode() WITHIN GROUP (ORDER BY n DESC)",
+        "sum(DISTINCT n), count(*)",
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY v)",
+        "percentile_cont(0.5) WITHIN GROUP (ORDER BY v DESC)",
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY -v::real)"
+      })
+  void testRewritesKeepTheSpellingOfValues(String aggregates) throws SQLException {
+    sql.run(
+        """
+        DROP TABLE IF EXISTS spelt;
+        CREATE TABLE spelt AS SELECT CASE i % 4 WHEN 0 THEN '-0'::float8 WHEN 1 THEN 0 WHEN 2 THEN 1 END AS k,
+          round((i % 3)::numeric, i % 4) AS n,
+          CASE WHEN i % 5 > 1 THEN 0::float8 ELSE (i % 5 - 0.5) * i END AS v
+        FROM generate_series(1, 900) i;
+        UPDATE spelt SET v = '-0' WHERE v = 0 AND k = 1; RESET geoquilt.gather_rows""");
+    String query = "SELECT k, " + aggregates + " FROM spelt GROUP BY k ORDER BY k";
+    List<String> expected = sql.run(query);
+    for (int limit : List.of(0, 100)) {
+      sql.run("SET geoquilt.gather_rows = " + limit);
+      assertThat(sql.run(query)).as("gather_rows %d", limit).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.geoquilt.optimizer.holistic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.geoquilt.data.order.Spelling;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.plan.Aggregate;
@@ -53,14 +54,15 @@ final class GroupingByValue {
     boolean isMode = first.function().equals("mode");
     List<AggregateCall> carried =
         grouping.calls().stream().filter(GroupingByValue::canCarry).toList();
-    Rows values =
-        rows.groupBy(
-            PlanBuilder.concat(grouping.keys(), List.of(argument)),
+    Plan values =
+        byValue(
+            rows,
+            grouping.keys(),
+            argument,
             isMode ? List.of(rows.call("count", argument, -1)) : carried);
     int value = grouping.keys().size();
     List<Integer> keys = PlanBuilder.positions(0, value);
-    Plan wanted =
-        isMode ? commonest(values.plan(), keys, first.order().getFirst().on(value)) : values.plan();
+    Plan wanted = isMode ? commonest(values, keys, first.order().getFirst().on(value)) : values;
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall call : grouping.calls()) {
       boolean isCarried = canCarry(call);
@@ -73,6 +75,23 @@ final class GroupingByValue {
               function, call.type(), isCarried ? value + 1 + carried.indexOf(call) : value));
     }
     return new Aggregate(wanted, keys, calls);
+  }
+
+  /**
+   * The keys, the value and the calls' results. A group shows all its keys as one row spells them,
+   * so the value's own first {@link Spelling} is found by {@code max} if the others may vary too.
+   */
+  private static Plan byValue(Rows rows, List<Integer> keys, int value, List<AggregateCall> calls) {
+    List<Integer> all = PlanBuilder.concat(keys, List.of(value));
+    if (!Spelling.varies(rows.at(value).type())
+        || keys.stream().noneMatch(key -> Spelling.varies(rows.at(key).type()))) {
+      return rows.groupBy(all, calls).plan();
+    }
+    AggregateCall spelt = PlanBuilder.call("max", rows.at(value).type(), value);
+    int last = all.size() + calls.size();
+    List<Integer> columns = new ArrayList<>(PlanBuilder.positions(0, last));
+    columns.set(keys.size(), last);
+    return rows.groupBy(all, PlanBuilder.concat(calls, List.of(spelt))).select(columns);
   }
 
   private static Plan commonest(Plan counts, List<Integer> keys, SortKey value) {

@@ -66,6 +66,13 @@ final class PercentileNarrowing {
     return groups.select(columns);
   }
 
+  /** Of 0 and -0 a group shows the first, so a value that is clamped to 0 would hide a true -0. */
+  private static Expr withNegativeZero(Expr bound) {
+    return bound.type().storage() == Type.Storage.DOUBLE
+        ? Expressions.call("-", Expressions.call("-", new Expr.Constant(0.0, bound.type()), bound))
+        : bound;
+  }
+
   private static Aggregate clamped(Aggregate grouping, List<Integer> calls, Plan bounds) {
     Rows rows = new Rows(grouping.input());
     int first = rows.join(JoinKind.LEFT, grouping.keys(), bounds);
@@ -73,8 +80,8 @@ final class PercentileNarrowing {
     for (int i = 0; i < calls.size(); i++) {
       AggregateCall call = all.get(calls.get(i));
       Expr value = rows.at(call.arguments().getFirst());
-      Expr least = rows.at(first + 2 * i);
-      Expr greatest = rows.at(first + 2 * i + 1);
+      Expr least = withNegativeZero(rows.at(first + 2 * i));
+      Expr greatest = withNegativeZero(rows.at(first + 2 * i + 1));
       int within =
           rows.add(
               "case",
