@@ -10,6 +10,6 @@
 
 Finding the quota beforehand lost. No call reports all kinds, and a probe that allocates fills the disk just as the query does. Retrying the write lost too, since the stream of ZooKeeper does not say how much of it was written.
 
-**Test.** The case `full-disk-stops-the-coordinators` in `faults/cases`, and `WatchedDiskTest` for the remembered room.
+**Test.** The case `full-disk-stops-the-coordinators` in `faults/cases`, which shows the bug at 128b8ce3, and `WatchedDiskTest` for the remembered room.
 
 **Cost.** The first spill that meets a shared quota can still stall all statements until the coordinators are back.

@@ -10,6 +10,6 @@
 
 Counting such rows as free space lost, since the disk would then fill completely and the undo itself would find no room.
 
-**Test.** The case `users-rows-end-all-history` in `faults/cases`, and `DecisionsTest` for the reserve.
+**Test.** The case `users-rows-end-all-history` in `faults/cases`, which shows the bug at 128b8ce3, and `DecisionsTest` for the reserve.
 
-**Cost.** A large load of anybody but an administrator asks each worker for its free space. A quota that the free space does not show is met without warning, so lasting rows can still displace history there.
+**Cost.** A large load of anybody but an administrator asks each worker for its free space. A quota that the free space does not show is met without warning, so lasting rows can still displace history there. Keeping the whole reserve under a quota was tried and lost: `SickWorkerTest` showed that dropping a small table then frees no room on disks that refuse every write.
