@@ -53,6 +53,23 @@ class LostLocksTest {
     assertThat(bob.run("SELECT * FROM t WHERE id > 2")).containsExactly("5|bob");
   }
 
+  /** After 23505 a client would go back to its savepoint, and blame the statement's own key. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO t USING (VALUES (12)) s (id) ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id)",
+        "INSERT INTO t VALUES (12) ON CONFLICT (id) DO NOTHING",
+        "INSERT INTO t SELECT max(id) + 1 FROM t",
+        "UPDATE t SET id = 12 WHERE id = 2",
+        "TABLE t"
+      })
+  void testStatementUnderASavepointIsNotBlamedForAnEarlierKey(String next) throws SQLException {
+    ann.run("BEGIN; INSERT INTO t VALUES (5, 'ann'); SAVEPOINT s");
+    bob.run("INSERT INTO t VALUES (5, 'bob')");
+    assertThat(ann.failure(next)).isEqualTo("40001");
+    assertThat(ann.failure("ROLLBACK TO s; COMMIT")).isIn("23505", "40001");
+  }
+
   @Test
   void testKeyThatIsFreeAgainIsNoConflict() throws SQLException {
     ann.run("BEGIN; INSERT INTO t VALUES (5, 'ann')");

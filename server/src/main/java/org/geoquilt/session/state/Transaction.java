@@ -117,6 +117,7 @@ public final class Transaction implements AutoCloseable {
   /** Before a statement is run or described. */
   public void beginStatement(Statement statement) {
     soleCommand.admit(statement);
+    begunLoad().ifPresent(Load::beginStatement);
     if (StatementKinds.writes(statement)) {
       label.checkCanWrite();
     }
@@ -215,7 +216,7 @@ public final class Transaction implements AutoCloseable {
   /** Its tables with all its own changes, which this sends to the workers. */
   public Snapshot contents() {
     Snapshot base = snapshots.current();
-    return load == null ? base : load.snapshotWithUniqueKeys(queries);
+    return load == null ? base : load.snapshotWithUniqueKeys(queries, recoverable);
   }
 
   /** The load, for a statement that creates or drops tables. */

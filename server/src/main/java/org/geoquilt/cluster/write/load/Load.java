@@ -169,10 +169,31 @@ public final class Load implements AutoCloseable {
     return parts.replicateForReading();
   }
 
-  /** Returns the {@link #snapshot} for a statement, or fails with 23505 if it has a key twice. */
-  public Snapshot snapshotWithUniqueKeys(LoadQueries queries) {
+  /** Says that the writes so far belong to earlier statements. */
+  public void beginStatement() {
+    keys.beginStatement();
+  }
+
+  /**
+   * Returns the {@link #snapshot} for a statement, or fails with 23505 if it has a key twice.
+   *
+   * @param recoverable whether the client can undo the statement and go on. It would take 23505 for
+   *     that statement's fault, so an earlier one's key then gives 40001
+   */
+  public Snapshot snapshotWithUniqueKeys(LoadQueries queries, boolean recoverable) {
     Snapshot own = snapshot();
-    keys.checkBase(own, queries);
+    try {
+      keys.checkBase(own, queries);
+    } catch (SqlException failure) {
+      if (failure.state() != SqlState.UNIQUE_VIOLATION || !recoverable || keys.statementHasKeys()) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: another transaction has committed a key that this one had written",
+          "Run the whole transaction again.",
+          failure);
+    }
     return own;
   }
 

@@ -66,6 +66,9 @@ final class UniqueKeyCheck implements AutoCloseable {
   private long filterBytes;
   private boolean keepingKeys;
 
+  /** Whether the statement at hand has written keys, or defined one. */
+  private boolean statementHasKeys;
+
   UniqueKeyCheck(WriteSet writes, SortSpace room) {
     this.writes = writes;
     this.room = room;
@@ -81,6 +84,14 @@ final class UniqueKeyCheck implements AutoCloseable {
     }
   }
 
+  void beginStatement() {
+    statementHasKeys = false;
+  }
+
+  boolean statementHasKeys() {
+    return statementHasKeys;
+  }
+
   void noteChosenValues(long table) {
     if (hasNewKeys(table)) {
       progress.put(table, progress(table).leaving(Unchecked.NEW_ROWS));
@@ -90,6 +101,7 @@ final class UniqueKeyCheck implements AutoCloseable {
   /** Says that the gateway adds these rows, after {@link #noteChosenValues} if that applies. */
   void noteRows(long table, Batch rows) {
     if (hasNewKeys(table) && progress(table).chosen) {
+      statementHasKeys = true;
       noteChosenValues(table);
       filter(table).add(UniqueKey.of(writes.edit(table).defined()), rows);
     } else {
@@ -100,6 +112,7 @@ final class UniqueKeyCheck implements AutoCloseable {
   /** Says that rows are added which the gateway does not see, or need not look at. */
   void noteUnknownRows(long table) {
     if (hasNewKeys(table)) {
+      statementHasKeys = true;
       filter(table).addUnknown();
       if (progress(table).chosen) {
         noteChosenValues(table);
@@ -111,6 +124,7 @@ final class UniqueKeyCheck implements AutoCloseable {
   void noteDefinition(Table next) {
     Table old = writes.edit(next.id()).defined();
     if (UniqueKey.hasMore(next, old)) {
+      statementHasKeys = true;
       progress.put(next.id(), progress(next.id()).leaving(Unchecked.ALL_ROWS));
     }
     if (UniqueKey.hasMore(next, old) || UniqueKey.hasMore(old, next)) {
