@@ -22,8 +22,7 @@ public final class Leakproof {
 
   private static final Set<Type> SCALARS = Set.of(Type.NUMERIC, Type.BYTEA, Type.UUID);
 
-  private static final Set<String> ON_THE_GLOBE = Set.of("st_intersects", "st_dwithin");
-
+  /** On the globe, any shape may have an edge between antipodes, which is an error. */
   private static final Set<String> ON_THE_PLANE =
       Set.of(
           "&&",
@@ -38,8 +37,8 @@ public final class Leakproof {
 
   /** Whether a join's predicate is leakproof for comparable shapes. The distance may be null. */
   public static boolean is(SpatialPredicate predicate, Expr distance) {
-    boolean isGeodesic = predicate.reach() == SpatialPredicate.Reach.GEODESIC;
-    return (isGeodesic ? ON_THE_GLOBE : ON_THE_PLANE).contains(predicate.test().function())
+    return predicate.reach() != SpatialPredicate.Reach.GEODESIC
+        && ON_THE_PLANE.contains(predicate.test().function())
         && (distance == null
             || (distance instanceof Expr.Constant(Double length, _)
                 && length >= 0

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * Draws scripts that try to learn a {@link TwinDatabase.Secret}. In a template, $ is the relation
  * that hides it, $rows one that hides rows of today, and $past one that hides removed rows. A word
  * in braces is one of several parts. The table own has one small square, and so has trapped, behind
- * a policy of the user's own that always fails.
+ * a policy of the user's own that always fails. In holed it also has a stray hole with an antipodal
+ * edge.
  */
 record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
   /** The templates, by what they try. */
@@ -37,6 +38,7 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           SELECT count(t.id) FROM own o LEFT JOIN $ t ON {edge:t,o} AND {term} WHERE {ownTerm}
           SELECT count(*) FROM own o WHERE {ownTerm} AND NOT EXISTS (SELECT FROM $ t WHERE {edge:o,t} AND {term})
           SELECT count(*) FROM trapped o JOIN $ t ON ST_Intersects(t.geom, o.geom)
+          SELECT count(*) FROM holed o JOIN holed p ON ST_Intersects(o.geom::geography, p.geom::geography) JOIN $ t ON ST_Intersects(t.geom, o.geom)
           SELECT count(*) FROM released r JOIN $ t ON t.id = r.id + 90000 WHERE {term}
           SELECT n.id FROM own o, LATERAL (SELECT id FROM $ t WHERE {term} ORDER BY t.geom <-> o.geom, id LIMIT 2) n""",
           "recurring",
@@ -108,7 +110,10 @@ record ProbingStatements(Random random, List<TwinDatabase.Secret> secrets) {
           "text\nbackup\nbackup_columns");
 
   private static final String MOVES =
-      "TRUNCATE own, trapped; INSERT INTO own VALUES (1, {box}); INSERT INTO trapped TABLE own";
+      """
+      TRUNCATE own, trapped, holed; INSERT INTO own VALUES (1, {box}); INSERT INTO trapped TABLE own;
+      INSERT INTO holed TABLE own UNION ALL
+      SELECT 2, ST_MakePolygon(ST_ExteriorRing(geom), ARRAY[ST_GeomFromText('LINESTRING(0 0, 180 0, 180 1, 0 0)', 4326)]) FROM own""";
 
   private static final Pattern PART = Pattern.compile("\\{(\\w+)(?::(\\w),(\\w))?}");
 

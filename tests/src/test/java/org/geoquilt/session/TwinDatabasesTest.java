@@ -43,7 +43,7 @@ class TwinDatabasesTest {
     for (TwinDatabase twin : List.of(one, other)) {
       String tables =
           """
-          CREATE TEMP TABLE own (id int, geom geometry(Polygon, 4326)); CREATE TEMP TABLE trapped (LIKE own);
+          CREATE TEMP TABLE own (id int, geom geometry(Polygon, 4326)); CREATE TEMP TABLE trapped (LIKE own); CREATE TEMP TABLE holed (LIKE own);
           ALTER TABLE trapped ENABLE ROW LEVEL SECURITY; ALTER TABLE trapped FORCE ROW LEVEL SECURITY;
           CREATE POLICY p ON trapped USING (1 / (id - id) = 0) WITH CHECK (true)""";
       assertThat(twin.observe("ann", tables)).isEqualTo("[]");

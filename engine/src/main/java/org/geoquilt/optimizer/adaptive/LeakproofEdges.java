@@ -4,10 +4,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
-import org.geoquilt.data.type.Geometries;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.GeometrySummary;
-import org.geoquilt.join.probe.EnvelopeExpansion;
 import org.geoquilt.join.probe.SridCheck;
 import org.geoquilt.plan.Broadcast;
 import org.geoquilt.plan.JoinEdge;
@@ -27,8 +25,6 @@ import org.locationtech.jts.geom.Geometry;
  * or a constant one that is valid, of shapes that are known to be comparable.
  */
 record LeakproofEdges(Snapshot snapshot) {
-  private static final double HALF_CIRCLE = 180;
-
   /** It speaks of the join's last edge alone, and not of the steps that make its two inputs. */
   boolean includes(SpatialJoin join) {
     JoinEdge edge = join.edge();
@@ -36,7 +32,6 @@ record LeakproofEdges(Snapshot snapshot) {
     return Leakproof.is(edge.predicate(), edge.probe().distance())
         && Leakproof.is(edge.residual())
         && shapesOf(join.input(), edge.probe().geometry())
-            .filter(probes -> isValidFor(reach, probes))
             .flatMap(
                 probes ->
                     sridsOf(edge.side(), edge.predicate())
@@ -67,14 +62,10 @@ record LeakproofEdges(Snapshot snapshot) {
 
   /** Returns nothing unless all of the side's shapes are known to suit the predicate. */
   private static Optional<Set<Integer>> sridsOf(JoinSide side, SpatialPredicate predicate) {
-    Reach reach = predicate.reach();
     return switch (side) {
-      case JoinSide.IndexedSide table ->
-          Optional.of(table.geometry())
-              .filter(shapes -> isValidFor(reach, shapes))
-              .map(GeometrySummary::srids);
+      case JoinSide.IndexedSide table -> Optional.of(table.geometry().srids());
       case JoinSide.BroadcastSide sent ->
-          reach != Reach.GEODESIC && Leakproof.is(predicate, sent.operand().distance())
+          Leakproof.is(predicate, sent.operand().distance())
               ? sridsOfConstants(sent)
               : Optional.empty();
     };
@@ -88,13 +79,5 @@ record LeakproofEdges(Snapshot snapshot) {
           Optional.of(SridCheck.sridsOf(values.rows().column(column)));
       default -> Optional.empty();
     };
-  }
-
-  /** A geography needs longitudes and latitudes, and no edge between antipodes. */
-  private static boolean isValidFor(Reach reach, GeometrySummary shapes) {
-    return reach != Reach.GEODESIC
-        || (Set.of(0, Geometries.WGS_84).containsAll(shapes.srids())
-            && shapes.span() < HALF_CIRCLE
-            && EnvelopeExpansion.isFaithful(reach, shapes.extent()));
   }
 }
