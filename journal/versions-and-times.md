@@ -14,7 +14,7 @@ ZooKeeper's leader does, when it puts the commit in order. `DatingServer` replac
 | Set the time in `Leader.propose`, which can be overridden | This was the first plan. The tree's digest is computed earlier and includes the time, and `LogReplay` finds damage by that digest |
 | A leader with a wrong clock resigns | A single coordinator could then not serve |
 
-A coordinator compares its clock with the other coordinators' before its server starts. A single one must first read the catalog to find its peers, so its server turns commits away until it has, for three seconds at most. The first fix lacked both, and an independent test backdated a waiting load by restarting a coordinator with a slow clock.
+A coordinator compares its clock with the other coordinators' before its server starts. A single one must first read the catalog to find its peers, so its server turns commits away until it has, for three seconds at most. The first fix lacked both. An independent reading saw that a restart with a slow clock could then backdate a waiting load, though its one trial did not show that.
 
 The price is one reflective read of a private field of ZooKeeper, to reach the processor after the one that is replaced. Every test with a coordinator fails if that field goes.
 

@@ -101,6 +101,7 @@ public final class DiskChecker implements AutoCloseable {
         failure = Optional.of("it cannot write to its disk: " + DiskErrors.reason(e));
       }
     }
+    volume.disk().failsProbes = failure.isPresent();
     volume.disk().deleteOverdue();
   }
 

@@ -80,6 +80,7 @@ public final class WatchedDisk {
   public final AtomicLong temporaryBytes = new AtomicLong();
 
   volatile long sparedBytes;
+  volatile boolean failsProbes;
   final TransferPace pace = new TransferPace();
 
   final QuotaEstimate quota = new QuotaEstimate();
@@ -352,6 +353,11 @@ public final class WatchedDisk {
   /** Returns the same for a disk of this size. */
   public static long wantedBytes(long diskBytes, long storedBytes) {
     return Math.min(diskBytes / 5, Math.max(AMPLE_BYTES, storedBytes));
+  }
+
+  /** Whether even the {@link DiskChecker}'s small writes keep failing. */
+  public boolean failsProbes() {
+    return failsProbes;
   }
 
   /** Returns the most that the node has had on the disk since before it last met a quota. */

@@ -54,8 +54,9 @@ final class DiskShortage {
         : node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes);
   }
 
-  static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return historyOn(node, all) > LEAST_HISTORY * wantedBy(node, all);
+  /** On a disk that takes no write at all, dropping even a small table must free its room. */
+  private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
+    return historyOn(node, all) > (node.isUnwritable() ? 0 : LEAST_HISTORY * wantedBy(node, all));
   }
 
   static long historyOn(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {

@@ -34,6 +34,7 @@ public final class DiskSurvey {
    * @param lastingBytes in the rows of lasting tables and of history
    * @param peakBytes the most that the node has lately had on the disk
    * @param hasMetAQuota whether a write has just found no room, though the free space shows some
+   * @param isUnwritable whether the node is sick because no write succeeds
    */
   record Use(
       String disk,
@@ -43,9 +44,10 @@ public final class DiskSurvey {
       long historyBytes,
       long lastingBytes,
       long peakBytes,
-      boolean hasMetAQuota) {
+      boolean hasMetAQuota,
+      boolean isUnwritable) {
     Use(String disk, long wantedBytes, long freeBytes, long passingBytes, long historyBytes) {
-      this(disk, wantedBytes, freeBytes, passingBytes, historyBytes, 0, 0, false);
+      this(disk, wantedBytes, freeBytes, passingBytes, historyBytes, 0, 0, false, false);
     }
   }
 
@@ -110,7 +112,8 @@ public final class DiskSurvey {
                   history,
                   lasting,
                   Math.max(disk.peakBytes(), lasting + passing),
-                  disk.hasMetAQuota()));
+                  disk.hasMetAQuota(),
+                  disk.failsProbes()));
     } catch (IOException e) {
       throw DiskErrors.of("look at the disk", path, e);
     }

@@ -111,10 +111,10 @@ public final class HistoryReserve {
     return isWithinReserve(survey.apply(DiskSurvey.METHOD));
   }
 
-  /** Whether a tight disk has history that would be given up, but no more than its reserve. */
+  /** Whether a tight disk has some history, but no more than its reserve. */
   static boolean isWithinReserve(Map<String, DiskSurvey.Use> uses) {
     return uses.values().stream()
-        .filter(use -> isTight(use) && DiskShortage.wouldGain(use, uses))
+        .filter(use -> isTight(use) && DiskShortage.historyOn(use, uses) > 0)
         .anyMatch(use -> DiskShortage.historyOn(use, uses) <= RESERVE * use.wantedBytes());
   }
 }

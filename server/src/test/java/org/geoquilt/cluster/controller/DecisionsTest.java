@@ -291,7 +291,7 @@ class DecisionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"300, 50, false", "210, 50, true", "0, 100, true", "0, 101, false", "0, 4, false"})
+  @CsvSource({"300, 50, false", "210, 50, true", "0, 100, true", "0, 101, false", "0, 0, false"})
   void testLoadersRowsGiveWayToHistoryUpToItsReserve(long free, long history, boolean giveWay) {
     assertThat(
             HistoryReserve.isWithinReserve(
@@ -306,9 +306,10 @@ class DecisionsTest {
       long workersScratch, long gatewaysScratch, long history, boolean givesWay) {
     long ample = 1L << 40;
     DiskSurvey.Use worker =
-        new DiskSurvey.Use("home", ample, ample, 0, history, 500, 500 + workersScratch, true);
+        new DiskSurvey.Use(
+            "home", ample, ample, 0, history, 500, 500 + workersScratch, true, false);
     DiskSurvey.Use gateway =
-        new DiskSurvey.Use("home", ample, ample, 0, 0, 0, gatewaysScratch, false);
+        new DiskSurvey.Use("home", ample, ample, 0, 0, 0, gatewaysScratch, false, false);
     Map<String, DiskSurvey.Use> uses =
         Map.of("a", worker, "b", worker, "c", worker, "gateway", gateway);
 
