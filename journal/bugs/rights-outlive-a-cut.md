@@ -17,3 +17,8 @@ Failing every running query when the lease ends was simpler. But an election, or
 **Cost.** While no coordinator answers, running queries deliver no rows, and after 8 s an administrator can no longer see or stop the sessions of others.
 
 **Test.** `RightsAcrossCutsTest` has both scenes, which failed without the fix, and a query that outlasts a cut.
+
+## The fix's own bug
+
+An independent test paused the coordinator for 10 s. An administrator's statement that had waited through that was answered as an ordinary user's, so `system.definitions` had no users, without an error.
+The lease counted from when a read had begun, and a pin did not renew it. Now every answer of the catalog does, from when it arrives. `UserStoreTest.testPinRenewsTheLeaseOfTheUsers` failed without that.

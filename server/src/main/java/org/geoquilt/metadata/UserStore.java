@@ -53,7 +53,7 @@ public final class UserStore {
   private final Set<Runnable> listeners = ConcurrentHashMap.newKeySet();
   private volatile long lastRoundDone;
 
-  /** When the last read began that the catalog has answered. */
+  /** When the catalog last said that the copy is current. */
   private volatile long confirmedNanos = System.nanoTime();
 
   private volatile Stamped copy = new Stamped("", new RoleGraph(Accounts.none()));
@@ -83,14 +83,15 @@ public final class UserStore {
 
   /** Does as {@link #refresh} after {@link Catalog#pin()}, which has read the stamp already. */
   public void refreshAfterPin() {
-    if (!pinned.stamp().equals(Optional.of(copy.stamp))) {
+    if (pinned.stamp().equals(Optional.of(copy.stamp))) {
+      confirmedNanos = System.nanoTime();
+    } else {
       refresh();
     }
   }
 
   /** Reads them again. After a pin, that shows every change that ended before the pin began. */
   public void refresh() {
-    long begun = System.nanoTime();
     if (stamp().filter(stamp -> !stamp.equals(copy.stamp)).isPresent()) {
       if (versions.highestSeen() > 0) {
         versions.head(); // Throws if the catalog went back, and these are not its users.
@@ -104,7 +105,7 @@ public final class UserStore {
             return null;
           });
     }
-    confirmedNanos = begun;
+    confirmedNanos = System.nanoTime();
   }
 
   /**

@@ -19,6 +19,20 @@ import org.junit.jupiter.api.Test;
 
 class UserStoreTest {
   @Test
+  void testPinRenewsTheLeaseOfTheUsers() throws InterruptedException {
+    Catalog gateway = new Catalog(new MemoryEnsemble().connect());
+    gateway.users().update(none -> none.readmit(ScramVerifier.of("a long password")));
+    gateway.users().refresh();
+    Thread.sleep(5);
+
+    long beforePin = System.nanoTime();
+    gateway.pin().close();
+    gateway.users().refreshAfterPin();
+
+    assertThat(gateway.users().staleness().toNanos()).isLessThan(System.nanoTime() - beforePin);
+  }
+
+  @Test
   void theUsersOfACatalogThatWentBackAreNotBelieved() {
     MetadataStore store = new MemoryEnsemble().connect();
     Catalog catalog = new Catalog(store);

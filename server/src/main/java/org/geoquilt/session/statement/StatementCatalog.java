@@ -126,6 +126,7 @@ final class StatementCatalog {
   }
 
   private Optional<Accounts> visibleAccounts() {
+    catchUpWithUsers();
     return Optional.of(services.catalog().users().known())
         .filter(_ -> access.holds(Role.ADMINISTRATOR));
   }
