@@ -23,3 +23,8 @@ A backup has texts and no oids. So a restore reads a bare call as one of the use
 
 **What is left.** As in PostgreSQL, a client's own statement and a quoted body call the built-in function. A backup of 0.5 cannot tell a view that was made after the upgrade from an older one, and takes both for older.
 A restored policy that calls a function whose name has become that of a set-returning one is refused.
+
+## A body of release 0.3
+
+An independent test of this fix found that a `RETURN` body of release 0.3 still changed its meaning, since that release stored no bindings for it. Such a body is now read as one from a backup is.
+So a new body gets `pg_catalog.` before a built-in name that an older function of a user also has. `ShadowedFunctionsTest.testBodyWithoutBindingsKeepsItsFunction` failed without that.

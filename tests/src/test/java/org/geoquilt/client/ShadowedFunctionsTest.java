@@ -79,6 +79,16 @@ class ShadowedFunctionsTest extends RestoreFixture {
     assertThat(sql.run("SELECT abs, f(-4), abs(-5) FROM v")).containsExactly("3|4|5");
   }
 
+  /** Its table does not exist yet, so the body gets no bindings, like one of release 0.3. */
+  @Test
+  void testBodyWithoutBindingsKeepsItsFunction() throws Exception {
+    define(
+        "function", "abs(bigint)", "CREATE FUNCTION abs(n bigint) RETURNS bigint RETURN n * 100");
+    define("function", "f()", "CREATE FUNCTION f() RETURNS bigint RETURN (SELECT abs(n) FROM t)");
+    sql.run("CREATE TABLE t AS SELECT -4::bigint AS n");
+    assertThat(sql.run("SELECT f()")).containsExactly("-400");
+  }
+
   /** Such a view has the bare name in its text, as one that an upgrade has brought along does. */
   @Test
   void testBoundCallComesBeforeAFunctionOfTheSession() throws Exception {

@@ -72,7 +72,7 @@ public final class FunctionText {
   /** Returns the function with a text that means, under any search path, what it is bound to. */
   public static UserFunction current(UserFunction function, Namespace namespace) {
     if (function.sources().isEmpty()) {
-      return function;
+      return ShadowedCalls.restored(function, namespace);
     }
     List<Token> body = Lexer.tokens(ViewText.qualified(asView(function), namespace));
     TokenEdits edits = new TokenEdits(body);

@@ -2,6 +2,7 @@ package org.geoquilt.sql.planner;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Schema;
 import org.geoquilt.catalog.UserFunction;
@@ -27,7 +28,9 @@ public final class ShadowedCalls {
   static final String OWN = "pg_public";
 
   /** PostgreSQL's families of functions about the catalog. The session has no list of its own. */
-  private static final Pattern OF_SESSION = Pattern.compile("pg_.*|has_.*_privilege|to_reg\\w+");
+  private static final Pattern OF_SESSION =
+      Pattern.compile(
+          "pg_.*|has_.*_privilege|to_reg(class|collation|namespace|oper|operator|proc|procedure|role|type)");
 
   private ShadowedCalls() {}
 
@@ -54,21 +57,47 @@ public final class ShadowedCalls {
 
   /** Does the same for a function's RETURN body. */
   public static UserFunction forBackup(UserFunction current, Namespace namespace) {
-    return FunctionText.mapBody(current, body -> withSchema("pg_catalog", body, allIn(namespace)));
+    return FunctionText.mapBody(
+        current, body -> withSchema("pg_catalog", body, namedIn(body, namespace)));
+  }
+
+  /** Returns a client's new function, whose calls of built-in ones cannot be taken for a user's. */
+  public static UserFunction created(UserFunction function, Namespace namespace) {
+    return FunctionText.mapBody(
+        function,
+        body ->
+            withSchema(
+                "pg_catalog",
+                body,
+                namedIn(body, namespace).stream()
+                    .filter(each -> CallSite.isBuiltIn(each.bareName()))
+                    .toList()));
   }
 
   /** Returns a view from a backup with calls that mean what they did. */
   public static Statement.CreateTableAs restored(
       Statement.CreateTableAs view, Namespace namespace) {
     Statement.Query query =
-        new Statement.Query(withSchema(OWN, view.query().tokens(), allIn(namespace)));
+        new Statement.Query(
+            withSchema(OWN, view.query().tokens(), namedIn(view.query().tokens(), namespace)));
     return new Statement.CreateTableAs(
         view.table(), view.ifNotExists(), view.columns(), query, view.withData());
   }
 
-  /** Does the same for a function's RETURN body. */
+  /**
+   * Does the same for a RETURN body that has no bindings, be it from a backup or from release 0.3.
+   * It cannot have meant a later function.
+   */
   public static UserFunction restored(UserFunction function, Namespace namespace) {
-    return FunctionText.mapBody(function, body -> withSchema(OWN, body, allIn(namespace)));
+    return FunctionText.mapBody(
+        function,
+        body ->
+            withSchema(
+                OWN,
+                body,
+                namedIn(body, namespace).stream()
+                    .filter(each -> each.oid() < function.oid())
+                    .toList()));
   }
 
   /** Does the same for a policy. */
@@ -84,17 +113,19 @@ public final class ShadowedCalls {
             || OF_SESSION.matcher(function.bareName()).matches());
   }
 
-  private static List<UserFunction> allIn(Namespace namespace) {
-    return namespace.functions().stream().filter(ShadowedCalls::isShadowed).toList();
+  private static List<UserFunction> namedIn(List<Token> query, Namespace namespace) {
+    return IntStream.range(1, query.size())
+        .filter(at -> query.get(at).is("("))
+        .mapToObj(at -> query.get(at - 1).text())
+        .distinct()
+        .flatMap(name -> namespace.functions(Schema.PUBLIC.oid(), name).stream())
+        .filter(ShadowedCalls::isShadowed)
+        .toList();
   }
 
   private static String withSchema(String schema, String start, String text, Namespace namespace) {
-    List<UserFunction> shadowed = allIn(namespace);
-    if (shadowed.isEmpty()) {
-      return text;
-    }
     List<Token> query = Lexer.tokens(start + " " + text);
-    List<Token> edited = withSchema(schema, query, shadowed);
+    List<Token> edited = withSchema(schema, query, namedIn(query, namespace));
     return edited.equals(query)
         ? text
         : Token.written(edited.subList(Lexer.tokens(start).size(), edited.size()));
@@ -103,7 +134,7 @@ public final class ShadowedCalls {
   /** Writes the schema before each call that has none but public, and that fits a function. */
   private static List<Token> withSchema(
       String schema, List<Token> query, List<UserFunction> functions) {
-    if (functions.stream().noneMatch(each -> mentions(query, each))) {
+    if (functions.isEmpty()) {
       return query;
     }
     TokenEdits edits = new TokenEdits(query);
@@ -116,10 +147,6 @@ public final class ShadowedCalls {
       }
     }
     return edits.result();
-  }
-
-  private static boolean mentions(List<Token> query, UserFunction function) {
-    return query.stream().anyMatch(token -> token.names(function.bareName()));
   }
 
   private static boolean takes(UserFunction function, CallSite call, List<Token> query) {

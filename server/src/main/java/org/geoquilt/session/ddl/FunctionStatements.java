@@ -40,7 +40,10 @@ record FunctionStatements(StatementContext context) {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a function can have at most " + MAX_CHARACTERS + " characters");
     }
-    UserFunction function = declared(create);
+    UserFunction function =
+        create.restored()
+            ? declared(create)
+            : ShadowedCalls.created(declared(create), context.snapshot().namespace());
     if (!create.restored() && CallSite.isBuiltIn(function.bareName())) {
       throw SqlException.unsupported("overloading the built-in function " + function.bareName());
     }
