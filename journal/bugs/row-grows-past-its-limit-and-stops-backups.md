@@ -11,6 +11,7 @@ Rows that workers write were held only to the writing worker's own heap. Their p
 
 **Two more ways** showed when I tried rows within the limit. With 36 rows of 14 MB among 600,000 small ones, four readers each had one in transit, and together passed their user's 128 MiB at the gateway. A shard that fails with 53200 is now read again alone, in the same snapshot (`ShardTurns`). Always using one reader would have slowed every backup.
 And a scan sized its batches by the mean of a column, so a run of large values among small ones made one huge batch. A step of a scan now ends where its values pass 8 MiB.
+An independent test then stopped backups with 14 million one-letter elements of arrays, which counted as 28 MB and take 700 MB as objects. A value now counts as at least a third of its objects.
 
 **Cost.** An `UPDATE` that leaves a row over the limit fails with 54000, also if the row was that large before. A row that release 0.5 let grow still needs larger heaps for a backup. A write by the workers reads their heaps' sizes from the catalog once.
 

@@ -1,5 +1,6 @@
 package org.geoquilt.operator.write;
 
+import org.geoquilt.data.vector.HeapSize;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -37,6 +38,12 @@ final class RowSizeLimit {
 
   /** This covers the text of a timestamp or a floating-point number, and its box in an array. */
   private static final int OTHER_BYTES = 24;
+
+  /**
+   * A backup decodes values, and an array of letters or a shape of many parts then takes dozens of
+   * times its bytes. So a value counts at least as its objects' size divided by this.
+   */
+  private static final int MOST_GROWTH = 3;
 
   private static final CharMatcher ESCAPED = CharMatcher.anyOf("\\\b\f\n\r\t\013");
 
@@ -80,7 +87,8 @@ final class RowSizeLimit {
   private static long bytes(List<Vector> columns, int row, ToLongFunction<String> ofText) {
     long bytes = 0;
     for (Vector column : columns) {
-      bytes += bytes(column.get(row), ofText);
+      Object value = column.get(row);
+      bytes += Math.max(bytes(value, ofText), HeapSize.ofValue(value) / MOST_GROWTH);
     }
     return bytes;
   }

@@ -90,4 +90,12 @@ class RowSizeLimitTest {
           .hasMessageContaining("is longer than");
     }
   }
+
+
+  @Test
+  void testArrayOfLettersIsMeasuredByItsObjects() {
+    List<String> letters = Collections.nCopies(MOST_MEBIBYTES * MEBIBYTE / 8, "a");
+    assertThatThrownBy(() -> finish(1, Vector.constant(Type.TEXT_ARRAY, letters, 1)))
+        .hasMessageContaining("is longer than");
+  }
 }
