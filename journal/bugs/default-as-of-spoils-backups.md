@@ -10,4 +10,4 @@
 
 **Cost.** None. A backup that release 0.5 took under such a default stays wrong, so start a new chain.
 
-**Test.** `FaithfulRestoreTest.testDefaultOfAllRolesChangesNeitherABackupNorItsRestore`.
+**Test.** `FaithfulRestoreTest.testDefaultOfAllRolesChangesNeitherABackupNorItsRestore` failed for this parameter without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** An export of just some columns, whose names are all known as fields too, is read as those fields. Nothing in the file tells the two apart.
 
-**Test.** `RandomHeadersTest` loads random headers from CSV and GeoJSON, finds every value in its field's one column, and loads the table's export back.
+**Test.** `RandomHeadersTest` loads random headers from CSV and GeoJSON, finds every value in its field's one column, and loads the table's export back. Its first twelve seeds passed without the fix, so it also has three fixed headers, which failed.

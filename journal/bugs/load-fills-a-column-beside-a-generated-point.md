@@ -10,4 +10,4 @@
 
 **Cost.** A geometry that has neither such a column nor columns of its own fields is refused.
 
-**Test.** The two tests of generated columns in `FurtherShapesTest`.
+**Test.** The two tests of generated columns in `FurtherShapesTest` failed without the fix.

@@ -11,4 +11,4 @@ An independent test broke my first version three ways: with `dropoffLongitude`, 
 
 **Cost.** A program that relied on the first column being filled must give `--wkt`, or `--longitude` and `--latitude`.
 
-**Test.** `FurtherShapesTest.testSecondColumnWithAUsualNameKeepsItsOwnShapes` and `testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat`.
+**Test.** `FurtherShapesTest.testSecondColumnWithAUsualNameKeepsItsOwnShapes` and `testGeometryThatIsNamedAfterAFurtherColumnFillsOnlyThat` failed without the fix.

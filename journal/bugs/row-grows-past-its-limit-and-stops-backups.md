@@ -15,4 +15,4 @@ An independent test then stopped backups with 14 million one-letter elements of 
 
 **Cost.** An `UPDATE` that leaves a row over the limit fails with 54000, also if the row was that large before. A row that release 0.5 let grow still needs larger heaps for a backup. A write by the workers reads their heaps' sizes from the catalog once.
 
-**Test.** `RowSizeLimitTest.testValuesThatComeFromAStoredRowCount` failed without the fix. `TrueOutcomesTest.testShardThatRunsOutOfMemoryBesideOthersIsReadAgain` and `KeyLookupTest.testScanOfUnevenValuesHasNoHugeBatch` cover the two other ways. No test has nodes of different heaps.
+**Test.** `RowSizeLimitTest.testValuesThatComeFromAStoredRowCount` failed without the fix. `TrueOutcomesTest.testShardThatRunsOutOfMemoryBesideOthersIsReadAgain` and `KeyLookupTest.testScanOfUnevenValuesHasNoHugeBatch` failed without theirs, and so did `RowSizeLimitTest.testArrayOfLettersIsMeasuredByItsObjects`. No test has nodes of different heaps.

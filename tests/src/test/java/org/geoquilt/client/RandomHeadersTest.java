@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.geoquilt.TestSize;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Whatever its fields are called, a load that succeeds stores every value once, and all the values
@@ -86,24 +88,38 @@ class RandomHeadersTest extends FileCases {
   void testEachFieldHasOneColumnOfItsOwn() throws Exception {
     for (int seed = 0; seed < TestSize.briefOrFull(12, 60); seed++) {
       random = new Random(seed * 7919L);
-      written.clear();
-      table(null);
-      List<String> header =
-          random.ints(random.nextInt(2, 8), 0, NAMES.size()).mapToObj(NAMES::get).toList();
-      List<String> part = header.stream().distinct().skip(1).toList();
-      if (random.nextBoolean()) {
-        workspace.load("t", geoJson("a.json", header), geoJson("b.json", part));
-      } else if (part.size() > 1) {
-        workspace.load("t", csv("a.csv", header), csv("b.csv", part));
-      } else {
-        workspace.load("t", csv("a.csv", header));
-      }
-      SetMultimap<String, Integer> columns = columnsOfFields(1);
-      assertThat(columns.size()).as("seed %d: %s", seed, header).isEqualTo(columns.keySet().size());
-      assertThat(columns.values()).as("seed %d: %s", seed, header).doesNotHaveDuplicates();
-
-      workspace.load("t", workspace.export("TABLE t", "own.parquet"));
-      assertThat(columnsOfFields(2)).as("seed %d: %s", seed, header).isEqualTo(columns);
+      check(
+          random.ints(random.nextInt(2, 8), 0, NAMES.size()).mapToObj(NAMES::get).toList(),
+          random.nextBoolean());
     }
+  }
+
+  /** Few random headers have a field that is called as the column of another. */
+  @ParameterizedTest
+  @CsvSource({"name, false", "Name, false", "Name, true"})
+  void testFieldThatIsCalledAsAnothersColumnKeepsItsOwn(String first, boolean asFeatures)
+      throws Exception {
+    random = new Random(1);
+    check(List.of(first, "name", "name_2"), asFeatures);
+  }
+
+  /** Loads a file with the header, and another without its first field. */
+  private void check(List<String> header, boolean asFeatures) throws Exception {
+    written.clear();
+    table(null);
+    List<String> part = header.stream().distinct().skip(1).toList();
+    if (asFeatures) {
+      workspace.load("t", geoJson("a.json", header), geoJson("b.json", part));
+    } else if (part.size() > 1) {
+      workspace.load("t", csv("a.csv", header), csv("b.csv", part));
+    } else {
+      workspace.load("t", csv("a.csv", header));
+    }
+    SetMultimap<String, Integer> columns = columnsOfFields(1);
+    assertThat(columns.size()).as("%s", header).isEqualTo(columns.keySet().size());
+    assertThat(columns.values()).as("%s", header).doesNotHaveDuplicates();
+
+    workspace.load("t", workspace.export("TABLE t", "own.parquet"));
+    assertThat(columnsOfFields(2)).as("%s", header).isEqualTo(columns);
   }
 }

@@ -1,6 +1,5 @@
 package org.geoquilt.operator.write;
 
-import org.geoquilt.data.vector.HeapSize;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.DictionaryVector;
 import org.geoquilt.data.vector.DoubleVector;
+import org.geoquilt.data.vector.HeapSize;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.ObjectVector;
 import org.geoquilt.data.vector.PointColumn;

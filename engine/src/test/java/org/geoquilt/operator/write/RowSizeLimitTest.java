@@ -91,7 +91,6 @@ class RowSizeLimitTest {
     }
   }
 
-
   @Test
   void testArrayOfLettersIsMeasuredByItsObjects() {
     List<String> letters = Collections.nCopies(MOST_MEBIBYTES * MEBIBYTE / 8, "a");
