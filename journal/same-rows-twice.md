@@ -34,7 +34,7 @@ Three workers on four cores, beside other work; the median in ms, of 3 to 40 run
 | `LIMIT 10 OFFSET 10` | 10 | 20 |
 | a view with `LIMIT 10` | 8 | 21 |
 
-The last two now scan their table, and grow with it. The other differences are within the noise of that machine. Atlas itself was not timed. Its three top-N queries already sort by a key of their groups, and one gains a name as a last key.
+The last two now scan their table, and grow with it. The other differences are within the noise of that machine. Two joins like Atlas's were later timed by turns, three times each, beside the test suite. Their medians were 38 to 64 ms against 52 to 76 at 128b8ce3, and 75 to 474 against 359 to 716, which shows only how busy the machine was. Atlas itself was not timed. Its three top-N queries already sort by a key of their groups, and one gains a name as a last key.
 
 ## What is left
 
