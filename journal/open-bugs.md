@@ -21,7 +21,8 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `passing-insert-deadlocks-with-a-reload` | `INSERT ...; UPDATE ...` in one message can get 40P01 beside a block that truncates and then alters. | Nothing. It [came with a fix](bugs/feed-waits-for-a-reload.md) of a worse bug. |
 | `definitions-conflict-where-postgresql-waits` | Schemas, functions and grants take no locks, so their changes get 40001 where PostgreSQL waits. | [Lone statements are retried](bugs/definitions-conflict-where-postgresql-waits.md). |
 | `waiter-fails-after-two-changes-of-type` | A second change of type right behind a first gives a waiting `RETURNING` 0A000. | [One change is mended](bugs/waiter-fails-after-a-change-of-type.md). |
-| `failed-commit-is-repeated-behind-a-pooler` | Behind a transaction pooler, one client's failed `COMMIT` is repeated to another's of the same application name. | [Nothing tells such clients apart](bugs/failed-commit-is-repeated-behind-a-pooler.md). |
+| `failed-commit-is-repeated-behind-a-pooler` | Behind a transaction pooler, one client's failed `COMMIT` is repeated to another of the same application name, if that sends `COMMIT` without `BEGIN`. | [Nothing tells such clients apart](bugs/failed-commit-is-repeated-behind-a-pooler.md). |
+| `dumped-views-do-not-load` | Views that compare geometries by `<>`, `IN`, `ANY`, `nullif`, `USING`, rows or a simple `CASE` do not load into PostGIS. | Only [named arguments](bugs/dump-loses-a-table-by-its-default.md) are mended. |
 | `appends-can-conflict` | An explicit `nextval` gets 40001 beside a restart of its sequence. | [A column's own sequence is mended](bugs/appends-can-conflict.md). |
 | `rollback-to-ends-the-connection` | It does so among over 1,500 savepoints of different names. | [Savepoints of one name are mended](bugs/rollback-to-ends-the-connection.md). |
 | `serial-of-0.2-leaves-an-unowned-sequence` | A serial column of 0.2 whose default was dropped leaves a sequence that nobody owns. | [The stored data cannot tell its owner](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
@@ -30,18 +31,35 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 ## With a case that CI does not run
 
-- `silent-sockets-block-the-console` depends on timing. Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). No fix was tried.
+These depend on timing, and `faults/cases/run` expects them to fail. Each case's first lines have its cause. No fix was tried for any.
+
+| name | what goes wrong |
+|---|---|
+| `hole-in-an-unsynced-batch-stops-the-cluster` | After a power loss, [a lost page of an unacknowledged write](bugs/hole-in-an-unsynced-batch-stops-the-cluster.md) counts as damage on all coordinators. |
+| `paused-gateway-loses-its-snapshots` | Without history, a gateway's open snapshots are purged after a pause of over 10 s, and the error advises dropping the table. |
+| `silent-gateway-lines-up-logins` | Beside a paused gateway, each login of a user with a `CONNECTION LIMIT` waits 2 s longer than the last. |
+| `cut-off-gateway-fails-statements-late` | Statements at a cut-off gateway fail after up to 37 s, where the manual says 25. |
+| `large-definition-on-a-slow-link-deposes-the-leader` | A leader that sends a large entry is taken for silent. |
+| `silent-sockets-block-the-console` | Connections that send nothing [can block the console's port](bugs/silent-sockets-block-the-console.md). |
+| `updates-in-one-transaction-take-cubic-time` | Each update in a transaction costs the square of the number before it. |
+| `every-write-checks-every-table` | A write costs each worker time for every table. |
+| `serial-column-makes-each-insert-wait` | Each statement asks the catalog for its number. |
+| `export-computes-one-row-again-and-again` | An export of rows that each make millions computes them dozens of times. |
+| `nearest-search-ranks-a-whole-pile` | A nearest search ranks all rows of one coordinate. |
 
 ## Without a test
 
 **Lost data**
 
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
+- Under a quota that the free space does not show, [a user's lasting rows can displace history](bugs/users-rows-end-all-history.md). A test needs a real quota.
+- A CSV file that is [cut at a line's end, or in a short file](bugs/cut-csv-loads-with-only-a-note.md), still loads. The labels of a table that 0.5 has rewritten [are believed by a restore](bugs/restore-keeps-the-label-of-a-rewritten-table.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
-- A user who may create lasting tables can fill the disks, and history then goes oldest first, whoever's it is.
 
 **Wrong answers**
 
+- A commit in the moment between a coordinator's start and the record of a forced recovery [takes a lost version's number](versions-and-times.md). That was only read.
+- A first page without `OFFSET 0` takes any rows, and a view that picks among tied groups of shapes [may pick others in a saved result](same-rows-twice.md). SQL allows both.
 - The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
 - The Z that an overlay guesses, some subdivisions, the ties of a concave hull, and 2 of 52,000 polygons of vector tiles [differ from PostGIS](bugs/small-shape-differences.md), whose own answer there changes with the order of the vertices.
 - PostgreSQL rejects [194 statements of its suite](regress-before-release-0.4.md) that are answered here.
@@ -49,7 +67,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 
 **Security**
 
-- Without `geoquilt.keep_row_order`, rows with exact places, a spatial join's unblurred pairs and a recursion's steps [come by place](bugs/shards-follow-hidden-places.md), and a `LIMIT` takes neighbours. A table that a client loads from such rows, and blurs later, shows that order. The manual states it.
+- The role `reader` can [trace removed rows](one-door.md) by tiles, time and errors.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
@@ -63,19 +81,23 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 - After a forced recovery, the rows of lost commits keep their space until an administrator calls `system.forget_lost_commits()`.
 - A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
-- A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step. The rows that a smaller one keeps at the gateway count against no user's memory.
+- A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step.
+- A large load waits for merges before it releases its locks, and a load's sketches and sample count against nobody's memory. `ALTER TABLE ... SET DEFAULT` needs brackets around an `AND`.
 - `AddRasterConstraints` adds nothing, with a warning.
 - Just after a bulk load, [queries wait for tens of seconds](where-the-time-goes.md#the-release-on-400-workers) on many machines (`slow-cold-start`). A merge that outlasts the load's wait [is made twice, and starves beside queries](bugs/published-unmerged.md).
 - A move under Peak [makes queries wait for 6 s and more](where-the-time-goes.md#ten-minutes-on-96-workers). Peak's own client stalls at scale 1, and the feed then collapses.
-- A join of tiles that races a load [could leave one whole replica](bugs/joined-tile-has-one-whole-replica.md) until the next repair. Each row still has two copies.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. An export with `ORDER BY`, a grouping, or a right or full join [sends nothing until all its rows are computed](exports-in-runs.md).
 - A worker cannot compute with, sort or merge a value that does not fit its heap (53200). Such a value can be selected, backed up and restored.
-- `FETCH` gives 0A000 for the portal of a change, and `CLOSE ALL` closes no portal. A path such as `host:folder`, without a slash, counts as local.
-- Dumped views that compare geometries by `<>`, `IN`, `nullif` or `USING` do not load into PostGIS.
+- `FETCH` gives 0A000 for the portal of a change. A path such as `host:folder`, without a slash, counts as local.
 - A policy in a backup that 0.3 wrote is restored closed beside a later overload. `restore --snapshot` closes all tables if any role, owner or policy has changed since the snapshot.
 - The promise that 58000 names a tile has been narrowed to roles that may see tiles, because the name can tell where hidden rows lie.
+
+## Slower than release 0.5
+
+- Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
+- A nearest search whose `row_number()` has fewer keys than its `ORDER BY` is 10 to 35 times slower. It was wrong on ties.
 
 ## Slower than release 0.4
 

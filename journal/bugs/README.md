@@ -30,10 +30,14 @@ The grouping is model-labelled, from each file's name and the beginning of its p
 
 A position in a log, a receipt or a remembered version means something only within one history and one life of a node. After a restart, a clone or a forced recovery, equal numbers stood for different data. Coordinators now [compare their histories](../../docs/failures.md#copies-from-different-histories) before they vote, and a replica counts only if it has every change up to the version in question.
 
+- [append-past-a-truncation-doubles-a-row](append-past-a-truncation-doubles-a-row.md)
+- [bbox-skips-a-shape-across-the-antimeridian](bbox-skips-a-shape-across-the-antimeridian.md)
 - [commit-with-one-replica-left](commit-with-one-replica-left.md)
 - [copy-of-a-cluster-harms-the-original](copy-of-a-cluster-harms-the-original.md)
 - [copy-of-an-external-zookeeper](copy-of-an-external-zookeeper.md)
 - [copy-that-caught-up-is-not-pinned](copy-that-caught-up-is-not-pinned.md)
+- [damaged-audit-spool-is-believed](damaged-audit-spool-is-believed.md)
+- [damaged-cache-stops-every-node](damaged-cache-stops-every-node.md)
 - [emptied-catalog-gives-an-internal-error](emptied-catalog-gives-an-internal-error.md)
 - [false-move-harms-the-original](false-move-harms-the-original.md)
 - [forced-recovery-across-an-upgrade](forced-recovery-across-an-upgrade.md)
@@ -46,21 +50,28 @@ A position in a log, a receipt or a remembered version means something only with
 - [gateway-remembers-a-refused-history](gateway-remembers-a-refused-history.md)
 - [joined-tile-has-one-whole-replica](joined-tile-has-one-whole-replica.md)
 - [joint-cutover-trusted-a-restarted-worker](joint-cutover-trusted-a-restarted-worker.md)
+- [lagging-coordinator-calls-a-new-load-stored](lagging-coordinator-calls-a-new-load-stored.md)
 - [load-outlives-a-forced-recovery](load-outlives-a-forced-recovery.md)
 - [lost-column-comes-back-in-a-new-one](lost-column-comes-back-in-a-new-one.md)
 - [lost-epoch-vouches-for-rows](lost-epoch-vouches-for-rows.md)
+- [one-clock-jump-freezes-the-past](one-clock-jump-freezes-the-past.md)
 - [parts-have-different-quorums](parts-have-different-quorums.md)
+- [periods-by-time-miss-rows](periods-by-time-miss-rows.md)
 - [proposed-recovery-undoes-later-loads](proposed-recovery-undoes-later-loads.md)
 - [rejoin-beside-a-dead-link-stops-the-cluster](rejoin-beside-a-dead-link-stops-the-cluster.md)
 - [replica-with-a-gap-counts](replica-with-a-gap-counts.md)
 - [replicas-that-missed-different-loads](replicas-that-missed-different-loads.md)
+- [restored-cluster-gives-old-version-numbers-again](restored-cluster-gives-old-version-numbers-again.md)
 - [resumed-copy-is-not-pinned](resumed-copy-is-not-pinned.md)
 - [running-nodes-miss-a-catalog-that-went-back](running-nodes-miss-a-catalog-that-went-back.md)
 - [second-forced-recovery-is-not-accepted](second-forced-recovery-is-not-accepted.md)
+- [slow-catalog-disks-backdate-a-load](slow-catalog-disks-backdate-a-load.md)
 - [snapshot-after-catalog-outage](snapshot-after-catalog-outage.md)
 - [torn-read-stalls-a-copys-pin](torn-read-stalls-a-copys-pin.md)
 - [two-coordinators-after-power-loss](two-coordinators-after-power-loss.md)
+- [wide-serial-numbers-escape-filters](wide-serial-numbers-escape-filters.md)
 - [worker-with-foreign-log-joins](worker-with-foreign-log-joins.md)
+- [wrong-clock-at-a-start-ends-history](wrong-clock-at-a-start-ends-history.md)
 
 ## A disk's error was taken for a final answer
 
@@ -72,11 +83,14 @@ A read that failed once condemned a file, one bad sector condemned a whole block
 - [different-bad-blocks](different-bad-blocks.md)
 - [failed-salvage-loses-the-damaged-copy](failed-salvage-loses-the-damaged-copy.md)
 - [failed-sync-of-the-catalog-is-forgotten](failed-sync-of-the-catalog-is-forgotten.md)
+- [hole-in-an-unsynced-batch-stops-the-cluster](hole-in-an-unsynced-batch-stops-the-cluster.md)
 - [log-trusts-a-second-sync](log-trusts-a-second-sync.md)
 - [long-value-is-not-mended-by-sectors](long-value-is-not-mended-by-sectors.md)
 - [mending-takes-ids-from-the-archive](mending-takes-ids-from-the-archive.md)
 - [passing-read-errors-lose-a-table](passing-read-errors-lose-a-table.md)
 - [power-loss-empties-the-authority](power-loss-empties-the-authority.md)
+- [query-under-a-quota-ends-all-history](query-under-a-quota-ends-all-history.md)
+- [query-under-a-quota-stops-the-coordinators](query-under-a-quota-stops-the-coordinators.md)
 - [read-errors-at-a-start-delete-segments](read-errors-at-a-start-delete-segments.md)
 - [rotten-log-keeps-the-quorum-away](rotten-log-keeps-the-quorum-away.md)
 - [salvage-needs-id-and-place-together](salvage-needs-id-and-place-together.md)
@@ -217,6 +231,7 @@ A statement read rows, keys or a definition that no lock covered, or ran again w
 - [append-loses-an-added-column](append-loses-an-added-column.md)
 - [appends-can-conflict](appends-can-conflict.md)
 - [as-of-a-time-shows-a-later-load](as-of-a-time-shows-a-later-load.md)
+- [backup-overwrites-another-after-an-empty-page](backup-overwrites-another-after-an-empty-page.md)
 - [batches-take-away-row-locks](batches-take-away-row-locks.md)
 - [comment-fails-a-waiting-returning](comment-fails-a-waiting-returning.md)
 - [comment-removal-is-dropped](comment-removal-is-dropped.md)
@@ -253,12 +268,17 @@ A statement read rows, keys or a definition that no lock covered, or ran again w
 - [reload-takes-a-concurrent-load](reload-takes-a-concurrent-load.md)
 - [repeatable-read-overwrites-a-later-update](repeatable-read-overwrites-a-later-update.md)
 - [reservation-fails-beside-an-alteration](reservation-fails-beside-an-alteration.md)
+- [restore-table-fails-open-writers](restore-table-fails-open-writers.md)
 - [restore-table-takes-an-uncopied-load](restore-table-takes-an-uncopied-load.md)
 - [retried-restore-table-removes-a-load](retried-restore-table-removes-a-load.md)
 - [row-locks-are-lost](row-locks-are-lost.md)
 - [stale-copy-loses-a-load](stale-copy-loses-a-load.md)
 - [stale-reads-after-a-write](stale-reads-after-a-write.md)
+- [statement-is-blamed-for-an-earlier-key](statement-is-blamed-for-an-earlier-key.md)
+- [swap-of-schemas-leaves-a-load-behind](swap-of-schemas-leaves-a-load-behind.md)
+- [truncation-after-a-copy-of-what-is-new-loses-a-load](truncation-after-a-copy-of-what-is-new-loses-a-load.md)
 - [truncation-misses-a-concurrent-load](truncation-misses-a-concurrent-load.md)
+- [two-backups-share-an-s3-prefix](two-backups-share-an-s3-prefix.md)
 - [update-of-a-key-deadlocks-with-its-reinsertion](update-of-a-key-deadlocks-with-its-reinsertion.md)
 - [update-of-busy-rows-never-ends](update-of-busy-rows-never-ends.md)
 - [update-skips-a-row-after-a-gateways-death](update-skips-a-row-after-a-gateways-death.md)
@@ -315,6 +335,7 @@ A cursor, an open transaction or the past kept rights that had been revoked. Sid
 - [anothers-revoke-stops-a-cursor](anothers-revoke-stops-a-cursor.md)
 - [any-user-sets-anothers-password](any-user-sets-anothers-password.md)
 - [append-commits-without-its-role](append-commits-without-its-role.md)
+- [append-hands-a-summary-to-another-owner](append-hands-a-summary-to-another-owner.md)
 - [audit-loses-reads](audit-loses-reads.md)
 - [audited-read-leaves-no-record](audited-read-leaves-no-record.md)
 - [changed-view-spares-a-running-query](changed-view-spares-a-running-query.md)
@@ -322,6 +343,7 @@ A cursor, an open transaction or the past kept rights that had been revoked. Sid
 - [console-next-user-inherits-the-screen](console-next-user-inherits-the-screen.md)
 - [console-offers-a-forbidden-example](console-offers-a-forbidden-example.md)
 - [console-plan-acts-as-its-viewer](console-plan-acts-as-its-viewer.md)
+- [copy-as-backup-reads-the-closed-past](copy-as-backup-reads-the-closed-past.md)
 - [copy-keeps-a-revoked-right](copy-keeps-a-revoked-right.md)
 - [dropping-a-table-undoes-a-revoke](dropping-a-table-undoes-a-revoke.md)
 - [duplicate-key-escapes-the-audit](duplicate-key-escapes-the-audit.md)
@@ -331,6 +353,7 @@ A cursor, an open transaction or the past kept rights that had been revoked. Sid
 - [later-grant-meets-an-earlier-permit](later-grant-meets-an-earlier-permit.md)
 - [later-policy-trusts-earlier-rows](later-policy-trusts-earlier-rows.md)
 - [leaving-a-group-opens-the-past](leaving-a-group-opens-the-past.md)
+- [load-needs-the-role-reader](load-needs-the-role-reader.md)
 - [loader-defeats-a-policy](loader-defeats-a-policy.md)
 - [loader-plants-rows-in-a-staging-table](loader-plants-rows-in-a-staging-table.md)
 - [loader-swaps-a-policys-schema](loader-swaps-a-policys-schema.md)
@@ -348,19 +371,25 @@ A cursor, an open transaction or the past kept rights that had been revoked. Sid
 - [past-shows-deleted-secrets](past-shows-deleted-secrets.md)
 - [promotion-closes-the-past](promotion-closes-the-past.md)
 - [query-command-writes](query-command-writes.md)
+- [refresh-hands-parameters-to-loaders](refresh-hands-parameters-to-loaders.md)
 - [refresh-moves-anothers-sequence](refresh-moves-anothers-sequence.md)
 - [refresh-sets-anothers-sequence](refresh-sets-anothers-sequence.md)
 - [refresh-stores-an-administrators-sight](refresh-stores-an-administrators-sight.md)
 - [refresh-stores-the-callers-setting](refresh-stores-the-callers-setting.md)
+- [refresh-trusts-a-function-behind-a-quoted-body](refresh-trusts-a-function-behind-a-quoted-body.md)
 - [replay-runs-without-rights](replay-runs-without-rights.md)
+- [restored-snapshot-loses-rights-silently](restored-snapshot-loses-rights-silently.md)
 - [restricted-past-lacks-rows](restricted-past-lacks-rows.md)
+- [returning-fails-under-a-policy](returning-fails-under-a-policy.md)
 - [revoke-is-missed-after-a-coordinators-pause](revoke-is-missed-after-a-coordinators-pause.md)
 - [revoke-leaves-the-rights](revoke-leaves-the-rights.md)
 - [revoke-misses-an-older-transaction](revoke-misses-an-older-transaction.md)
+- [revoke-spares-a-recursion](revoke-spares-a-recursion.md)
 - [revoke-spares-open-cursors](revoke-spares-open-cursors.md)
 - [revoke-spares-running-queries](revoke-spares-running-queries.md)
 - [revoke-with-a-drop-spares-a-cursor](revoke-with-a-drop-spares-a-cursor.md)
 - [revoked-group-lags-at-another-gateway](revoked-group-lags-at-another-gateway.md)
+- [rights-outlive-a-cut](rights-outlive-a-cut.md)
 - [second-insert-checks-a-stale-policy](second-insert-checks-a-stale-policy.md)
 - [small-gaps-in-rights](small-gaps-in-rights.md)
 - [snapshot-runs-todays-function](snapshot-runs-todays-function.md)
@@ -370,27 +399,40 @@ A cursor, an open transaction or the past kept rights that had been revoked. Sid
 
 Rows are stored by place, so their order tells where they are, and so do extents, plans and the numbers of tasks. No policy was broken, yet its secret came out. Stored and exported rows now keep [the order of loading](../../docs/sql.md#the-order-of-rows), a restricted role sees no plan or size, and the manual lists [what can still leak](../../docs/privileges.md#what-can-still-leak).
 
+- [cast-to-oid-reads-hidden-values](cast-to-oid-reads-hidden-values.md)
+- [comparison-takes-a-views-function-to-hidden-rows](comparison-takes-a-views-function-to-hidden-rows.md)
+- [condition-is-tried-on-hidden-values](condition-is-tried-on-hidden-values.md)
 - [console-plan-gives-hidden-places-away](console-plan-gives-hidden-places-away.md)
 - [console-tells-the-kinds-of-hidden-shapes](console-tells-the-kinds-of-hidden-shapes.md)
 - [console-tells-the-system-of-hidden-rows](console-tells-the-system-of-hidden-rows.md)
+- [console-tells-where-removed-rows-lay](console-tells-where-removed-rows-lay.md)
 - [copied-out-rows-follow-hidden-places](copied-out-rows-follow-hidden-places.md)
+- [count-of-hidden-rows-sets-a-radius](count-of-hidden-rows-sets-a-radius.md)
 - [digest-of-a-load-reveals-a-hidden-place](digest-of-a-load-reveals-a-hidden-place.md)
 - [distinct-on-follows-hidden-places](distinct-on-follows-hidden-places.md)
 - [distinct-sorts-by-hidden-places](distinct-sorts-by-hidden-places.md)
 - [drawn-numbers-reveal-hidden-places](drawn-numbers-reveal-hidden-places.md)
 - [errors-told-the-boxes-of-hidden-rows](errors-told-the-boxes-of-hidden-rows.md)
+- [explain-tells-where-removed-rows-lay](explain-tells-where-removed-rows-lay.md)
 - [groups-can-follow-hidden-places](groups-can-follow-hidden-places.md)
 - [hidden-row-loses-its-identity](hidden-row-loses-its-identity.md)
 - [hidden-rows-are-counted](hidden-rows-are-counted.md)
 - [limit-in-an-update-follows-places](limit-in-an-update-follows-places.md)
 - [load-order-reveals-hidden-places](load-order-reveals-hidden-places.md)
+- [negative-distance-locates-hidden-rows](negative-distance-locates-hidden-rows.md)
 - [order-of-a-view-reveals-places](order-of-a-view-reveals-places.md)
+- [order-tells-places-by-default](order-tells-places-by-default.md)
+- [own-policy-locates-hidden-rows](own-policy-locates-hidden-rows.md)
 - [partitions-follow-hidden-places](partitions-follow-hidden-places.md)
+- [policy-without-a-column-guards-another-table](policy-without-a-column-guards-another-table.md)
 - [pruning-told-the-width-of-hidden-shapes](pruning-told-the-width-of-hidden-shapes.md)
+- [rollup-computes-on-rows-that-a-policy-hides](rollup-computes-on-rows-that-a-policy-hides.md)
 - [rollups-compute-on-hidden-shapes](rollups-compute-on-hidden-shapes.md)
 - [runs-of-an-export-count-hidden-rows](runs-of-an-export-count-hidden-rows.md)
 - [shards-follow-hidden-places](shards-follow-hidden-places.md)
 - [stored-cells-order-groups](stored-cells-order-groups.md)
+- [stray-hole-locates-hidden-rows](stray-hole-locates-hidden-rows.md)
+- [window-runs-before-a-policy](window-runs-before-a-policy.md)
 
 ## A name or position stood for the thing itself
 
@@ -413,6 +455,7 @@ Views, policies, defaults and grants were kept as text, and looked up again at e
 - [key-on-an-added-column-is-not-checked](key-on-an-added-column-is-not-checked.md)
 - [named-argument-calls-another-overload](named-argument-calls-another-overload.md)
 - [own-table-hides-spatial-ref-sys](own-table-hides-spatial-ref-sys.md)
+- [parquet-field-gets-the-values-of-its-namesake](parquet-field-gets-the-values-of-its-namesake.md)
 - [public-in-a-string-finds-a-temporary-table](public-in-a-string-finds-a-temporary-table.md)
 - [public-names-the-temporary-table](public-names-the-temporary-table.md)
 - [quoted-name-spoils-an-old-backup](quoted-name-spoils-an-old-backup.md)
@@ -428,6 +471,7 @@ Views, policies, defaults and grants were kept as text, and looked up again at e
 - [temporary-table-changes-a-policy](temporary-table-changes-a-policy.md)
 - [undo-overwrites-a-table-of-another-schema](undo-overwrites-a-table-of-another-schema.md)
 - [undone-renames-change-a-policy](undone-renames-change-a-policy.md)
+- [upgrade-hides-a-function-that-is-no-rasters](upgrade-hides-a-function-that-is-no-rasters.md)
 
 ## A restore built the past as if it were new
 
@@ -440,7 +484,9 @@ Backups and `system.restore_table` made objects by ordinary statements, so today
 - [chain-drops-rows-that-come-back](chain-drops-rows-that-come-back.md)
 - [closed-list-opens-a-restored-table](closed-list-opens-a-restored-table.md)
 - [closed-list-still-opens-views](closed-list-still-opens-views.md)
+- [default-as-of-spoils-backups](default-as-of-spoils-backups.md)
 - [function-comment-stops-a-restore](function-comment-stops-a-restore.md)
+- [index-of-an-unfilled-view-spoils-the-backup](index-of-an-unfilled-view-spoils-the-backup.md)
 - [invalid-role-default-stops-a-restore](invalid-role-default-stops-a-restore.md)
 - [one-policy-spoils-the-whole-backup](one-policy-spoils-the-whole-backup.md)
 - [own-default-spoils-backups](own-default-spoils-backups.md)
@@ -452,6 +498,7 @@ Backups and `system.restore_table` made objects by ordinary statements, so today
 - [restore-gives-back-a-revoked-group](restore-gives-back-a-revoked-group.md)
 - [restore-into-a-cluster-in-use](restore-into-a-cluster-in-use.md)
 - [restore-keeps-later-labels](restore-keeps-later-labels.md)
+- [restore-keeps-the-label-of-a-rewritten-table](restore-keeps-the-label-of-a-rewritten-table.md)
 - [restore-leaves-out-a-working-view](restore-leaves-out-a-working-view.md)
 - [restore-leaves-out-reference-systems](restore-leaves-out-reference-systems.md)
 - [restore-of-one-table-leaves-out-its-functions](restore-of-one-table-leaves-out-its-functions.md)
@@ -484,6 +531,7 @@ Old files name no cluster, old labels no user, and old definitions break newer r
 - [backup-of-release-0.1-is-refused](backup-of-release-0.1-is-refused.md)
 - [corrupt-files-of-release-0.1](corrupt-files-of-release-0.1.md)
 - [earlier-label-hides-a-definition](earlier-label-hides-a-definition.md)
+- [earlier-release-opens-a-newer-directory](earlier-release-opens-a-newer-directory.md)
 - [earlier-shares-hide-other-files](earlier-shares-hide-other-files.md)
 - [earlier-view-reads-a-later-catalog](earlier-view-reads-a-later-catalog.md)
 - [earlier-views-after-this-release](earlier-views-after-this-release.md)
@@ -508,6 +556,7 @@ Old files name no cluster, old labels no user, and old definitions break newer r
 Memory was counted by rows or messages and not by bytes, a library's loop could not be stopped, or one user could use up a quota of the whole cluster. Now each size has a [stated limit and error](../../docs/security.md#limits), shared room is divided among users, and [checkpoints](../checkpoints.md) make long computations stoppable.
 
 - [admission-refuses-needlessly](admission-refuses-needlessly.md)
+- [anothers-queries-cost-a-block-its-lock](anothers-queries-cost-a-block-its-lock.md)
 - [audit-can-be-flushed](audit-can-be-flushed.md)
 - [chained-expressions-overflow-a-worker](chained-expressions-overflow-a-worker.md)
 - [console-keeps-every-warning](console-keeps-every-warning.md)
@@ -522,6 +571,7 @@ Memory was counted by rows or messages and not by bytes, a library's loop could 
 - [four-users-fill-a-gateway](four-users-fill-a-gateway.md)
 - [giant-copied-once-for-each-row](giant-copied-once-for-each-row.md)
 - [giant-sent-once-for-each-row](giant-sent-once-for-each-row.md)
+- [held-loads-stop-a-gateways-other-loads](held-loads-stop-a-gateways-other-loads.md)
 - [held-values-overflow-workers](held-values-overflow-workers.md)
 - [history-is-given-up-early](history-is-given-up-early.md)
 - [huge-text-breaks-backup](huge-text-breaks-backup.md)
@@ -540,6 +590,8 @@ Memory was counted by rows or messages and not by bytes, a library's loop could 
 - [queued-query-is-refused](queued-query-is-refused.md)
 - [restore-of-many-tables](restore-of-many-tables.md)
 - [rollback-to-ends-the-connection](rollback-to-ends-the-connection.md)
+- [row-grows-past-its-limit-and-stops-backups](row-grows-past-its-limit-and-stops-backups.md)
+- [savepoints-of-open-loads-kill-the-gateway](savepoints-of-open-loads-kill-the-gateway.md)
 - [session-state-in-no-budget](session-state-in-no-budget.md)
 - [several-users-fill-a-gateway](several-users-fill-a-gateway.md)
 - [short-check-goes-silent](short-check-goes-silent.md)
@@ -554,8 +606,12 @@ Memory was counted by rows or messages and not by bytes, a library's loop could 
 - [statements-that-nothing-stops](statements-that-nothing-stops.md)
 - [strangers-use-up-a-nodes-descriptors](strangers-use-up-a-nodes-descriptors.md)
 - [stray-load-starves-beside-a-feed](stray-load-starves-beside-a-feed.md)
+- [suite-hangs-on-two-cores](suite-hangs-on-two-cores.md)
+- [table-of-many-columns-stops-backups](table-of-many-columns-stops-backups.md)
+- [tables-use-up-the-workers-descriptors](tables-use-up-the-workers-descriptors.md)
 - [temporary-views-stop-all-definitions](temporary-views-stop-all-definitions.md)
 - [two-idle-users-use-up-the-heap](two-idle-users-use-up-the-heap.md)
+- [users-rows-end-all-history](users-rows-end-all-history.md)
 - [users-together-starve-the-others](users-together-starve-the-others.md)
 - [wide-loads-fill-the-coordinators](wide-loads-fill-the-coordinators.md)
 
@@ -573,6 +629,8 @@ A tag, an exit code, `status` or the console told what had been tried, or what o
 - [console-misshows-results](console-misshows-results.md)
 - [console-says-rollback-after-a-commit](console-says-rollback-after-a-commit.md)
 - [console-shows-wrong-figures](console-shows-wrong-figures.md)
+- [console-tells-untruths](console-tells-untruths.md)
+- [cut-off-gateway-reports-a-commit-as-failed](cut-off-gateway-reports-a-commit-as-failed.md)
 - [failed-commit-is-repeated-behind-a-pooler](failed-commit-is-repeated-behind-a-pooler.md)
 - [failed-export-replaces-some-files](failed-export-replaces-some-files.md)
 - [failed-write-is-listed-as-finished](failed-write-is-listed-as-finished.md)
@@ -583,8 +641,12 @@ A tag, an exit code, `status` or the console told what had been tried, or what o
 - [open-load-is-listed-late](open-load-is-listed-late.md)
 - [protocol-confirms-writes-that-it-did-not-make](protocol-confirms-writes-that-it-did-not-make.md)
 - [refused-load-names-no-lost-table](refused-load-names-no-lost-table.md)
+- [restore-fails-after-storing-its-table](restore-fails-after-storing-its-table.md)
 - [resumed-load-reports-no-rejects](resumed-load-reports-no-rejects.md)
 - [rollback-to-savepoint-loses-the-commit](rollback-to-savepoint-loses-the-commit.md)
+- [s3-export-fails-after-replacing-its-object](s3-export-fails-after-replacing-its-object.md)
+- [s3-export-that-fails-leaves-two-snapshots](s3-export-that-fails-leaves-two-snapshots.md)
+- [settle-is-blind-under-a-policy](settle-is-blind-under-a-policy.md)
 - [settle-misses-dead-coordinator](settle-misses-dead-coordinator.md)
 - [settle-returns-with-two-replicas](settle-returns-with-two-replicas.md)
 - [small-faults-of-the-console](small-faults-of-the-console.md)
@@ -595,6 +657,7 @@ A tag, an exit code, `status` or the console told what had been tried, or what o
 - [status-overlooks-lost-tiles](status-overlooks-lost-tiles.md)
 - [stored-commit-answered-with-28000](stored-commit-answered-with-28000.md)
 - [system-queries-lack-a-gateway](system-queries-lack-a-gateway.md)
+- [timeout-is-reported-as-invalid-geometry](timeout-is-reported-as-invalid-geometry.md)
 - [wrong-options-of-load-exit-with-one](wrong-options-of-load-exit-with-one.md)
 
 ## A plan or a fast path assumed too much
@@ -603,6 +666,7 @@ A rewrite ran an expression twice although it depended on chance or the clock, a
 
 - [broadcast-counts-rows-not-bytes](broadcast-counts-rows-not-bytes.md)
 - [clock-differs-within-a-statement](clock-differs-within-a-statement.md)
+- [correlated-group-fails-under-a-policy](correlated-group-fails-under-a-policy.md)
 - [count-of-a-null-shape-in-a-join-by-the-second-column](count-of-a-null-shape-in-a-join-by-the-second-column.md)
 - [counting-at-one-gateway-stops-an-export](counting-at-one-gateway-stops-an-export.md)
 - [cte-is-drawn-again-in-a-change](cte-is-drawn-again-in-a-change.md)
@@ -610,22 +674,30 @@ A rewrite ran an expression twice although it depended on chance or the clock, a
 - [draw-at-the-gateway-is-made-again](draw-at-the-gateway-is-made-again.md)
 - [execute-fails-in-a-shard](execute-fails-in-a-shard.md)
 - [exists-waits-for-a-left-join](exists-waits-for-a-left-join.md)
+- [export-without-shapes-is-not-in-order](export-without-shapes-is-not-in-order.md)
 - [full-worker-discards-its-rim](full-worker-discards-its-rim.md)
 - [group-shows-a-value-of-another-group](group-shows-a-value-of-another-group.md)
 - [guarded-insert-of-one-row-is-refused](guarded-insert-of-one-row-is-refused.md)
 - [hot-coordinate-counts-as-cheap](hot-coordinate-counts-as-cheap.md)
+- [hull-of-a-union-holds-what-the-union-lacks](hull-of-a-union-holds-what-the-union-lacks.md)
 - [keyed-groups-are-not-rolled-up](keyed-groups-are-not-rolled-up.md)
 - [kmeans-depends-on-the-layout](kmeans-depends-on-the-layout.md)
 - [largest-reserves-stall-a-three-way-join](largest-reserves-stall-a-three-way-join.md)
+- [limit-changes-the-row-numbers-of-equally-near-rows](limit-changes-the-row-numbers-of-equally-near-rows.md)
 - [limit-in-a-change-reads-everything](limit-in-a-change-reads-everything.md)
 - [limit-runs-twice-under-subquery](limit-runs-twice-under-subquery.md)
 - [merge-reads-the-clock-for-each-clause](merge-reads-the-clock-for-each-clause.md)
+- [mode-changes-its-spelling-with-the-size](mode-changes-its-spelling-with-the-size.md)
+- [nearest-ties-differ-between-copies-of-a-join](nearest-ties-differ-between-copies-of-a-join.md)
+- [one-update-makes-a-join-run-whole](one-update-makes-a-join-run-whole.md)
+- [pages-by-offset-miss-rows](pages-by-offset-miss-rows.md)
 - [production-layout-multiplies-tasks](production-layout-multiplies-tasks.md)
 - [recursion-sees-its-own-statement](recursion-sees-its-own-statement.md)
 - [recursive-query-cannot-be-exported](recursive-query-cannot-be-exported.md)
 - [recursive-query-with-a-box-is-not-exported](recursive-query-with-a-box-is-not-exported.md)
 - [repeated-giant-in-a-semi-join](repeated-giant-in-a-semi-join.md)
 - [rollup-built-from-a-key-lookup](rollup-built-from-a-key-lookup.md)
+- [rollup-fails-on-a-bound-of-ctid](rollup-fails-on-a-bound-of-ctid.md)
 - [rounding-chose-the-broadcast-side](rounding-chose-the-broadcast-side.md)
 - [sample-of-a-view-draws-for-pairs](sample-of-a-view-draws-for-pairs.md)
 - [sampling-noise-changes-the-weights](sampling-noise-changes-the-weights.md)
@@ -638,6 +710,10 @@ A rewrite ran an expression twice although it depended on chance or the clock, a
 - [srid-of-rows-that-take-no-part](srid-of-rows-that-take-no-part.md)
 - [stored-sample-computes-every-row](stored-sample-computes-every-row.md)
 - [subquery-is-drawn-for-each-chunk](subquery-is-drawn-for-each-chunk.md)
+- [subquery-runs-for-rows-beyond-the-limit](subquery-runs-for-rows-beyond-the-limit.md)
+- [two-readings-of-a-dissolve-disagree](two-readings-of-a-dissolve-disagree.md)
+- [union-of-many-lines-counts-shared-stretches-twice](union-of-many-lines-counts-shared-stretches-twice.md)
+- [view-with-a-limit-computes-all-rows](view-with-a-limit-computes-all-rows.md)
 - [window-asks-every-worker](window-asks-every-worker.md)
 - [zones-chosen-by-a-subquery](zones-chosen-by-a-subquery.md)
 - [zones-that-the-planner-cannot-see](zones-that-the-planner-cannot-see.md)
@@ -742,6 +818,7 @@ Separators, headers, encodings, names of columns and the members of a folder or 
 - [csv-of-few-columns-is-cut-elsewhere](csv-of-few-columns-is-cut-elsewhere.md)
 - [csv-with-a-stray-tab-is-cut-there](csv-with-a-stray-tab-is-cut-there.md)
 - [csv-with-comma-and-space-is-cut-elsewhere](csv-with-comma-and-space-is-cut-elsewhere.md)
+- [cut-csv-loads-with-only-a-note](cut-csv-loads-with-only-a-note.md)
 - [empty-folder-key-becomes-null](empty-folder-key-becomes-null.md)
 - [empty-header-loses-a-row](empty-header-loses-a-row.md)
 - [feature-id-is-null-where-a-property-equals-it](feature-id-is-null-where-a-property-equals-it.md)
@@ -755,6 +832,9 @@ Separators, headers, encodings, names of columns and the members of a folder or 
 - [last-csv-line-taken-for-end-marker](last-csv-line-taken-for-end-marker.md)
 - [later-load-moves-feature-ids](later-load-moves-feature-ids.md)
 - [layer-leaves-out-compressed-files](layer-leaves-out-compressed-files.md)
+- [load-drops-a-repeated-field](load-drops-a-repeated-field.md)
+- [load-fills-a-column-beside-a-generated-point](load-fills-a-column-beside-a-generated-point.md)
+- [load-misplaces-a-second-column-called-geom](load-misplaces-a-second-column-called-geom.md)
 - [load-misreads-odd-files](load-misreads-odd-files.md)
 - [load-passes-over-files-without-a-word](load-passes-over-files-without-a-word.md)
 - [loader-changes-what-files-say](loader-changes-what-files-say.md)
@@ -819,10 +899,12 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [between-gives-a-parameter-two-types](between-gives-a-parameter-two-types.md)
 - [binary-copy-without-trailer-is-refused](binary-copy-without-trailer-is-refused.md)
 - [blank-padded-parameter-matches-nothing](blank-padded-parameter-matches-nothing.md)
+- [box-distance](box-distance.md)
 - [cancel-through-another-gateway-is-dropped](cancel-through-another-gateway-is-dropped.md)
 - [comment-is-dropped](comment-is-dropped.md)
 - [date-trunc-in-repeated-hour](date-trunc-in-repeated-hour.md)
 - [described-parameters-are-refused](described-parameters-are-refused.md)
+- [dump-loses-a-table-by-its-default](dump-loses-a-table-by-its-default.md)
 - [dump-puts-a-table-before-its-constant](dump-puts-a-table-before-its-constant.md)
 - [errors-name-no-constraint](errors-name-no-constraint.md)
 - [estimated-extent-is-null](estimated-extent-is-null.md)
@@ -840,6 +922,7 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [in-list-with-outer-column](in-list-with-outer-column.md)
 - [isolation-level-is-not-kept](isolation-level-is-not-kept.md)
 - [later-use-needs-the-type](later-use-needs-the-type.md)
+- [length-of-a-mixed-geography](length-of-a-mixed-geography.md)
 - [letters-of-a-name](letters-of-a-name.md)
 - [missing-signature-does-not-exist](missing-signature-does-not-exist.md)
 - [more-small-sql-differences](more-small-sql-differences.md)
@@ -863,6 +946,7 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [refusals-outside-utc](refusals-outside-utc.md)
 - [regclass-prints-as-a-number](regclass-prints-as-a-number.md)
 - [repeated-sets-of-rollup-and-cube](repeated-sets-of-rollup-and-cube.md)
+- [rollback-closes-a-cursor-that-was-read-by-row](rollback-closes-a-cursor-that-was-read-by-row.md)
 - [rows-in-between](rows-in-between.md)
 - [savepoint-changes-the-modes](savepoint-changes-the-modes.md)
 - [second-load-through-pgbouncer-fails](second-load-through-pgbouncer-fails.md)
@@ -887,6 +971,7 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [union-forgets-type-modifiers](union-forgets-type-modifiers.md)
 - [unknown-function-in-from-is-an-unknown-column](unknown-function-in-from-is-an-unknown-column.md)
 - [unknown-srid-and-lost-comment](unknown-srid-and-lost-comment.md)
+- [what-is-new-and-rasters](what-is-new-and-rasters.md)
 - [whole-rows-with-nulls-match-nothing](whole-rows-with-nulls-match-nothing.md)
 - [window-arguments-at-their-limits](window-arguments-at-their-limits.md)
 
@@ -896,10 +981,13 @@ These share no pattern with the others, or their cause was not found.
 
 - [missing-licence-notices](missing-licence-notices.md)
 - [port-outlives-its-server](port-outlives-its-server.md)
+- [primary-key-ends-what-is-new](primary-key-ends-what-is-new.md)
+- [query-does-not-start-under-common-jvm-options](query-does-not-start-under-common-jvm-options.md)
 - [restart-forgets-how-long-history-is-kept](restart-forgets-how-long-history-is-kept.md)
 - [restart-forgets-the-heap](restart-forgets-the-heap.md)
 - [session-gets-anothers-cancellation](session-gets-anothers-cancellation.md)
 - [small-gaps-in-operating](small-gaps-in-operating.md)
 - [start-that-hangs](start-that-hangs.md)
 - [thin-feed-looks-lost](thin-feed-looks-lost.md)
+- [tutorial-alert-repeats-a-corrected-sighting](tutorial-alert-repeats-a-corrected-sighting.md)
 - [writers-cannot-add-columns-to-a-new-table](writers-cannot-add-columns-to-a-new-table.md)
