@@ -36,6 +36,7 @@ A position in a log, a receipt or a remembered version means something only with
 - [copy-of-a-cluster-harms-the-original](copy-of-a-cluster-harms-the-original.md)
 - [copy-of-an-external-zookeeper](copy-of-an-external-zookeeper.md)
 - [copy-that-caught-up-is-not-pinned](copy-that-caught-up-is-not-pinned.md)
+- [drain-misses-new-workers](drain-misses-new-workers.md)
 - [damaged-audit-spool-is-believed](damaged-audit-spool-is-believed.md)
 - [damaged-cache-stops-every-node](damaged-cache-stops-every-node.md)
 - [emptied-catalog-gives-an-internal-error](emptied-catalog-gives-an-internal-error.md)

@@ -337,6 +337,8 @@ public final class ControlClient implements LoadPreparation {
   }
 
   private List<Member> workersBesides(String name) {
+    // The report of a worker that has just started may still be on its way.
+    catalog.members().invalidate();
     List<Member> workers = catalog.members().workers();
     List<Member> others = workers.stream().filter(worker -> !worker.name().equals(name)).toList();
     if (others.size() == workers.size()) {
