@@ -7,7 +7,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +72,29 @@ class OneDoorTest extends RightsFixture {
     for (SqlClient reader : new SqlClient[] {ann, leo}) {
       assertThat(reader.run(explain).toString()).contains("Scan edited").doesNotContain("0.9999");
     }
+  }
+
+  @Test
+  @KnownBug(name = "reader-traces-removed-rows", failsWith = "22012")
+  void testErrorsTellAReaderNothingOfRemovedRows() throws SQLException {
+    administrator.run(
+        "CREATE TABLE square AS SELECT 1 AS id, ST_MakeEnvelope(39, 39, 41, 41) AS geom");
+    List<String> outcomes = new ArrayList<>();
+    for (int place : List.of(40, 2)) {
+      administrator.run(
+          """
+          CREATE TABLE at_# AS SELECT i AS id, ST_Point(i % 9, i / 900) AS geom FROM generate_series(1, 5000) i
+          UNION ALL SELECT 0, ST_Point(#, #); DELETE FROM at_# WHERE id = 0"""
+              .replace("#", Integer.toString(place)));
+      String query =
+          "SELECT count(*) FROM at_%d t JOIN square s ON ST_Intersects(t.geom, s.geom) WHERE t.geom && ST_MakeEnvelope(39, 39, 41, 41) AND 1 / (s.id - s.id) = 0";
+      try {
+        outcomes.addAll(leo.run(query.formatted(place)));
+      } catch (SQLException failure) {
+        outcomes.add(failure.getSQLState());
+      }
+    }
+    assertThat(outcomes.getFirst()).isEqualTo(outcomes.getLast());
   }
 
   /** Without a REVOKE, the walk would take many minutes. */
