@@ -420,6 +420,7 @@ Rows are stored by place, so their order tells where they are, and so do extents
 - [hidden-rows-are-counted](hidden-rows-are-counted.md)
 - [limit-in-an-update-follows-places](limit-in-an-update-follows-places.md)
 - [load-order-reveals-hidden-places](load-order-reveals-hidden-places.md)
+- [limit-counts-hidden-rows](limit-counts-hidden-rows.md)
 - [negative-distance-locates-hidden-rows](negative-distance-locates-hidden-rows.md)
 - [order-of-a-view-reveals-places](order-of-a-view-reveals-places.md)
 - [order-tells-places-by-default](order-tells-places-by-default.md)

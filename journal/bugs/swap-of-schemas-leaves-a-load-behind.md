@@ -8,6 +8,12 @@
 
 **Fix.** `WriteSet.guardIfRenamed` compares the schema's name too.
 
-**Cost.** Such a swap gets 40001 beside a feed. As in PostgreSQL, renaming a schema waits for no writer, so one that is still open commits into the old schema afterwards.
+**Cost.** Such a swap gets 40001 beside a feed.
 
 **Test.** `CopiesOfThePastTest`, whose renaming of a schema failed without the fix.
+
+## It came back beside a feed
+
+An independent test of that fix lost 20 of 122 acknowledged rows in 39 swaps. The guard sees only commits before the swap's, and an `INSERT` that was bound before it went into the old table afterwards.
+Renaming a schema renames all its tables, so it now takes their locks, as renaming one of them does. It so waits for open writers, which PostgreSQL does not.
+`CopiesOfThePastTest.testSwapOfSchemasWaitsForAnOpenWriter` failed without that.

@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -45,6 +46,25 @@ class CopiesOfThePastTest {
   static Stream<Arguments> copiesAndRemovals() {
     return COPIES.stream()
         .flatMap(copy -> REMOVALS.stream().map(removal -> Arguments.of(copy, removal)));
+  }
+
+  @Test
+  void testSwapOfSchemasWaitsForAnOpenWriter() throws SQLException {
+    try (SqlClient mover = new SqlClient(CLUSTER.connect());
+        SqlClient loader = new SqlClient(CLUSTER.connect())) {
+      loader.run("CREATE SCHEMA fed; CREATE TABLE fed.inbox AS SELECT 1 AS id");
+      loader.run("BEGIN; INSERT INTO fed.inbox VALUES (2)");
+      String swap =
+          """
+          SET LOCAL lock_timeout = '100ms'; CREATE SCHEMA next; CREATE TABLE next.inbox AS TABLE fed.inbox;
+          ALTER SCHEMA fed RENAME TO former; ALTER SCHEMA next RENAME TO fed
+          """;
+      assertThat(mover.failure(swap)).isEqualTo("55P03");
+
+      loader.run("COMMIT");
+      mover.run(swap.replace("100ms", "0"));
+      assertThat(loader.run("SELECT id FROM fed.inbox ORDER BY id")).containsExactly("1", "2");
+    }
   }
 
   @ParameterizedTest

@@ -260,11 +260,14 @@ final class StatementBindings implements Bindings {
 
   @Override
   public long largestTable(Plan rows) {
-    return Scan.allIn(rows)
-        .flatMap(scan -> tableOf(scan).stream())
-        .mapToLong(Table::rows)
-        .max()
-        .orElse(0);
+    return Scan.allIn(rows).mapToLong(this::assumedRows).max().orElse(0);
+  }
+
+  /** A concealed table counts as large, since a failing condition shows which plan was chosen. */
+  private long assumedRows(Scan scan) {
+    return scan.name().equals(Scan.CONCEALED)
+        ? Long.MAX_VALUE
+        : tableOf(scan).map(Table::rows).orElse(0L);
   }
 
   private Optional<Table> tableOf(Scan scan) {

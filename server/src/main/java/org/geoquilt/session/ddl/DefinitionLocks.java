@@ -25,6 +25,8 @@ public record DefinitionLocks(StatementContext context, TableLocks locks) {
       case Statement.AlterRelation alter
           when alter.newName() != null || alter.newSchema() != null ->
           take(statement, "ALTER " + alter.kind().keywords(), () -> named(alter.name()));
+      case Statement.AlterSchema alter when alter.newName() != null ->
+          take(statement, "ALTER SCHEMA", () -> inSchema(alter.name()));
       case Statement.CreateIndex create when create.index() instanceof TableRule.Key ->
           take(statement, "CREATE INDEX", () -> named(create.table()));
       case Statement.Drop drop

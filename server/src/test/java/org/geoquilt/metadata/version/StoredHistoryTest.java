@@ -1,7 +1,8 @@
 package org.geoquilt.metadata.version;
 
+import org.geoquilt.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -156,7 +157,7 @@ class StoredHistoryTest {
                 .contains(versions.floorEntry(second).getValue()));
     assertThat(
             versions.keySet().stream()
-                .filter(time -> catchThrowable(() -> times.versionAt(time, latest)) == null))
+                .filter(time -> catchThrowableOfType(SqlException.class, () -> times.versionAt(time, latest)) == null))
         .hasSizeLessThan(200 + seconds.size());
   }
 }
