@@ -723,3 +723,98 @@ A reader who did not change it found it as strict. It never meant to judge the d
 `VectorTileTest` expects three polygons to begin at another vertex, since the console shares the code that now gives PostGIS's rings. Decoded, they are the same rings in the same direction, and the test still compares every number.
 
 A reader who changed neither judged these two. `VectorTileTest` is as strict: decoded by hand, all four rings have the same vertices in the same direction. `FairQueueTest` is rightly changed, since the deleted test demanded a rule that is gone, and the new one bounds the eldest query's time.
+
+## Release 0.6, up to 9f159666
+
+A reader who changed none of them gave these verdicts.
+
+Judged by reading the differences; none was run for this. No test file was deleted or renamed. No fault test's limit, timing, workload or seed was loosened.
+Four changes are weaker in some respect (marked WEAKER), and one promise is, as it says itself.
+
+### Checks and fault tests
+- .ci/links: WEAKER for the manual's length. The limit falls by 1,000 words, but 2,987 words moved to docs/releases/, which is not counted, so about 2,000 more fit. Links are checked as before.
+- .ci/run: stricter. It fails without MinIO, and runs one more case.
+- faults/PROMISES.md: P96 is weaker, and says so. CommitAnswersTest gains the new rule and keeps its old tests.
+- faults/blackbox/README.md: stricter. A jumping clock no longer excuses 72000.
+- faults/blackbox/past.py: stricter, likewise.
+- faults/cases/README.md: one line added.
+- faults/cases/expected-failures: stricter; one open bug is now checked.
+- faults/cases/run: as strict for all earlier cases. The 11 names added to OPEN_BUGS are all new cases. CI checks just one of the 12.
+- faults/planted/simulation/acknowledge-retry.patch: same planted fault, new context.
+- faults/planted/simulation/doubt-taken-for-abort.patch: same planted fault, new context.
+- faults/planted/simulation/move-to-one-replica.patch: same planted fault, new context.
+- faults/planted/simulation/truncate-later-rows.patch: same planted fault, renamed method.
+- faults/planted/simulation/two-deletions-commit.patch: same planted fault, new context.
+
+### Tests whose expectations or inputs changed
+- RandomJoinsTest: as strict. The same reference; ties by stored id are now an explicit key, so a join without tie-breaks is no longer drawn.
+- RollupTest: as strict; new way to build the same policy.
+- RollupsUnderChangeTest: as strict; likewise, with the same random draws.
+- WatchedDiskTest: as strict, and two tests added.
+- HistoryExpiryTest: as strict. The same 20 and 25 hours, now of running time, and two tests added.
+- LeaseRenewalTest: as strict; a new argument.
+- CatalogMigrationTest: as strict; format 5 for 4.
+- StoredHistoryTest: the bound is as strict (answered times, not distinct answers), but slightly WEAKER in that any Throwable counts as a refusal, so a NullPointerException would pass. It should require the SQLSTATE.
+- TutorialTest: as strict for the changed tutorial (an update of a sighting is no longer announced), with a further round of checks.
+- OddFilesTest: as strict. One test now names the geometry's field; the new meaning of the unnamed form is in FurtherShapesTest, though not with a second SRID. One test added.
+- UpgradeTest: stricter; release 0.3 as before, and 0.5 too.
+- KnownDifferences: stricter; one excuse removed and one narrowed.
+- PooledLabelsTest: stricter; a known bug must now pass. The pool still has one connection.
+- HalfAliveGatewayTest: as strict; its set-up moved unchanged to ProxiedGateway.
+- PlannerTest: as strict; exactly 2 tie-breaks for exactly 1.
+- QueriesAgainstPostgisTest: stricter; each query runs under two settings.
+- ConsoleTest: as strict; other threads, and a new argument.
+- StalledSpillTest: as strict; other threads, and the same two minutes.
+
+### Only the thread that runs a task changed: as strict
+- CopyPipelineTest
+- CatalogSpaceTest
+- QuestionsOnClusterTest
+- PageTest
+- PageWritesTest
+- GracefulStopTest
+- ShuffleOnClusterTest
+- ShapeSweepTest
+- ParallelWritesTest
+
+### Only additions (and helpers with the same meaning): stricter or the same
+- RowSizeLimitTest
+- ConcealmentTest
+- KeyLookupTest
+- DecisionsTest
+- Referee
+- UserStoreTest
+- AuditLogTest
+- LoadRecordsTest
+- StoredRelease
+- LayeringTest
+- TileHealthTest
+- FaithfulRestoreTest
+- FurtherShapesTest
+- RestoredLabelsTest
+- RandomParquet
+- RollupLineageTest
+- MovingDataTest
+- SharedNamesTest (also another thread)
+- ChangedRowsTest
+- CommitAnswersTest
+- LostLocksTest
+- RestoreInTransactionsTest
+- SqlClient
+- StatementRightsTest
+- SessionMemoryTest
+- RecursiveWalkTest
+- RepeatedLimitsTest
+- rasters.sql
+- order.sql
+- scalars.sql
+
+### Later changes of new tests
+- TwinDatabase (dc549dad): stricter for points (flag_points grows from 20 to 100 times the others), but WEAKER for areas: flag_areas shrinks from 20 times to 1, so no large table of areas is left. The new id of the moved row is fair: that row is visible, and the comparison is unchanged.
+- faults/cases/starts-with-any-cache-and-options (271b6a1f): as strict for its promise. Only lines of -verbose:gc are dropped, and all else must be exactly `n`, `7`. It does accept such lines among a CSV's rows on standard output, and drops them in all three scenes.
+- SessionMemoryTest (683539b1): WEAKER than its first form. 2,000,000 is just below the rows alone (2.15 MB), so it still shows that rows under savepoints are charged, but no longer that the redo log's copies are. It is a new test, so nothing of 0.5 is lost.
+
+### After those verdicts
+
+`StoredHistoryTest` now counts only an `SqlException` as a refusal. `TwinDatabase` got its new id after it had failed once in a whole run: two errors of visible rows raced, since a blurred row kept an id that was meant for hidden ones.
+`update-of-a-key-deadlocks-with-its-reinsertion` holds, so it cannot be an expected failure.

@@ -12,6 +12,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `foreign-segment-of-0.1-is-believed` | A lone worker believes another cluster's file of release 0.1. | [Other replicas are asked](bugs/foreign-segment-of-0.1-is-believed.md). Without any, nothing tells the files apart. |
 | **Hidden places and logins** | | |
 | `stored-cells-order-groups` | A stored column of cells or longitudes orders the groups of a query that hides it, as a sorted grouping does in PostgreSQL. | Ordering all groups by their first rows [broke lines through days](bugs/stored-cells-order-groups.md). |
+| `reader-traces-removed-rows` | The role `reader` can trace where removed rows lay, by tiles, time and errors. | [Roles with only grants cannot](one-door.md). |
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
@@ -58,6 +59,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 **Wrong answers**
 
+- With `--zookeeper`, the clock of that ensemble's leader alone dates commits. Serial numbers that wrapped in a narrow lane of an old segment [keep their wrong bounds](bugs/wide-serial-numbers-escape-filters.md).
 - A commit in the moment between a coordinator's start and the record of a forced recovery [takes a lost version's number](versions-and-times.md). That was only read.
 - A first page without `OFFSET 0` takes any rows, and a view that picks among tied groups of shapes [may pick others in a saved result](same-rows-twice.md). SQL allows both.
 - The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
@@ -67,7 +69,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 **Security**
 
-- The role `reader` can [trace removed rows](one-door.md) by tiles, time and errors.
+- A blurring view's own computed column, if it fails, fails first on the row that is first by place. The time of a reader's expression still depends on hidden boxes.
 - The coordinators' ports have no defence against floods.
 
 **Failures and broken promises**
@@ -82,6 +84,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 - A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step.
+- New statements wait for a commit that is being synced, so they stall while most of the catalog's disks do. The first spill that meets a shared quota can stall all statements briefly.
 - A large load waits for merges before it releases its locks, and a load's sketches and sample count against nobody's memory. `ALTER TABLE ... SET DEFAULT` needs brackets around an `AND`.
 - `AddRasterConstraints` adds nothing, with a warning.
 - Just after a bulk load, [queries wait for tens of seconds](where-the-time-goes.md#the-release-on-400-workers) on many machines (`slow-cold-start`). A merge that outlasts the load's wait [is made twice, and starves beside queries](bugs/published-unmerged.md).
@@ -97,6 +100,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 ## Slower than release 0.5
 
 - Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
+- `LIMIT 10` under a policy [takes about twice as long](one-barrier.md), and that grows with the table. A whole union of 60,000 overlapping polygons takes 2.1 s in place of 1.0.
 - A nearest search whose `row_number()` has fewer keys than its `ORDER BY` is 10 to 35 times slower. It was wrong on ties.
 
 ## Slower than release 0.4
@@ -120,5 +124,7 @@ These were seen once, or only read. The pages on [storage](leads-storage.md), [t
 
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
+- **Release 0.6.** A restored default of `geoquilt.as_of` may name a snapshot that the restore lacks, and a repeated restore may count logins twice. A longitude of 500 is loaded beside a generated geometry. `currval` runs ahead after `FETCH 1` of a cursor that draws.
+  Zeros in the synced part of the catalog's log may end it silently. `WriteSet.savepoint` does not take back its guards. `function-of-names-spoils-an-old-backup` once ended without a verdict.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
 - **Not yet tried by an independent test:** the last fixes of `load`, of views over closed tables and of history's threshold; heap shares and floods, the fixes for crowded and crawling disks, torn sectors in logs of 0.3, and a restore that is killed in its commit.

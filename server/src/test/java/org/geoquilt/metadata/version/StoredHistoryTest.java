@@ -1,6 +1,5 @@
 package org.geoquilt.metadata.version;
 
-import org.geoquilt.error.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -23,6 +22,7 @@ import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.PastSnapshot;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
+import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.GeometrySummary;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
@@ -157,7 +157,11 @@ class StoredHistoryTest {
                 .contains(versions.floorEntry(second).getValue()));
     assertThat(
             versions.keySet().stream()
-                .filter(time -> catchThrowableOfType(SqlException.class, () -> times.versionAt(time, latest)) == null))
+                .filter(
+                    time ->
+                        catchThrowableOfType(
+                                SqlException.class, () -> times.versionAt(time, latest))
+                            == null))
         .hasSizeLessThan(200 + seconds.size());
   }
 }
