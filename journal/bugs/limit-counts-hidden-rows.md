@@ -10,4 +10,4 @@
 
 **Cost.** A page of 100 to 20,000 rows of a small table under a policy does without join indexes.
 
-**Test.** `HiddenCountsTest` failed without the fix.
+**Test.** `PagesUnderAPolicyTest` failed without the fix.
