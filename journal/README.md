@@ -42,6 +42,6 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   the leads on [storage](leads-storage.md), [transactions](leads-transactions.md), [rights](leads-rights.md) and [files](leads-files.md); [contradictions](contradictions.md), [PostgreSQL's suite](regress-before-release-0.4.md), and the [bugs that are open](open-bugs.md).
 - **The rules of release 0.6:** [errors answer only work](errors-answer-work.md), [true exit codes](true-exit-codes.md), [versions and times](versions-and-times.md), [the same rows twice](same-rows-twice.md), [exact rewrites](exact-rewrites.md),
   [one barrier](one-barrier.md), [one door](one-door.md), and [what they cost](cost-of-the-fixes-of-0.6.md). Independent tests tried [the core](test-of-the-core-at-0.5.md), [the clients](test-of-the-clients-at-0.5.md) and [the operator's tools](test-of-the-operators-tools-at-0.5.md) before them,
-  and then [the commit and history](attack-on-the-commit-and-history-of-0.6.md), [backups and starts](attack-on-the-backups-and-starts-of-0.6.md), and [the barrier and the rewrites](attack-on-the-barrier-and-rewrites-of-0.6.md).
+  and then [the commit and history](attack-on-the-commit-and-history-of-0.6.md), [backups and starts](attack-on-the-backups-and-starts-of-0.6.md), [the barrier and the rewrites](attack-on-the-barrier-and-rewrites-of-0.6.md), and [the later fixes](attack-on-the-last-fixes-of-0.6.md).
 - **Past runs:** [release 0.1](benchmarks-of-release-0.1.md), [many machines](scale-of-earlier-releases.md), [hard cases](hard-case-runs.md), [isolation](isolation-runs.md), [outside suites](conformance-runs.md).
 - **Bugs:** an [index by cause](bugs/README.md) of the files that each give one bug, its fix and its cost; the [numbered promises](../faults/PROMISES.md); the [check of the promises](promise-check.md), and [of the one committer](check-of-the-one-committer.md); [runs of the fault check](fault-check-runs.md); [changed tests](changed-tests.md); [cases that tests have replaced](cases-and-their-tests.md); [a third attack](third-attack.md), and others on [feeds and rights](attack-on-feeds-and-rights.md), on [group joins and hidden rows](attack-on-group-joins-and-hidden-rows.md), on [history and borders](attack-on-history-and-borders.md), on [searched joins](attack-on-the-searched-joins.md) and on [the path from points to totals](attack-on-the-star-path.md).

@@ -84,6 +84,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 - A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step.
+- On heaps of 512 MiB, a multipoint of 12 MB or an array of 4 MB that 0.5 stored gets 54000 when another column is updated or dropped. The [limit of a row](bugs/row-grows-past-its-limit-and-stops-backups.md) now counts its size in memory.
 - New statements wait for a commit that is being synced, so they stall while most of the catalog's disks do. The first spill that meets a shared quota can stall all statements briefly.
 - A large load waits for merges before it releases its locks, and a load's sketches and sample count against nobody's memory. `ALTER TABLE ... SET DEFAULT` needs brackets around an `AND`.
 - `AddRasterConstraints` adds nothing, with a warning.
@@ -125,6 +126,6 @@ These were seen once, or only read. The pages on [storage](leads-storage.md), [t
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
 - **Release 0.6.** A restored default of `geoquilt.as_of` may name a snapshot that the restore lacks, and a repeated restore may count logins twice. A longitude of 500 is loaded beside a generated geometry. `currval` runs ahead after `FETCH 1` of a cursor that draws.
-  Zeros in the synced part of the catalog's log may end it silently. `WriteSet.savepoint` does not take back its guards. `function-of-names-spoils-an-old-backup` once ended without a verdict.
+  Zeros in the synced part of the catalog's log may end it silently. A load between a copied past version and the copy itself looks unguarded. A CSV file that is cut inside a doubled quote loads with a note. `WriteSet.savepoint` does not take back its guards. `function-of-names-spoils-an-old-backup` once ended without a verdict.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
 - **Not yet tried by an independent test:** the last fixes of `load`, of views over closed tables and of history's threshold; heap shares and floods, the fixes for crowded and crawling disks, torn sectors in logs of 0.3, and a restore that is killed in its commit.

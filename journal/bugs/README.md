@@ -92,6 +92,7 @@ A read that failed once condemned a file, one bad sector condemned a whole block
 - [power-loss-empties-the-authority](power-loss-empties-the-authority.md)
 - [query-under-a-quota-ends-all-history](query-under-a-quota-ends-all-history.md)
 - [query-under-a-quota-stops-the-coordinators](query-under-a-quota-stops-the-coordinators.md)
+- [temporary-table-ends-small-history](temporary-table-ends-small-history.md)
 - [read-errors-at-a-start-delete-segments](read-errors-at-a-start-delete-segments.md)
 - [rotten-log-keeps-the-quorum-away](rotten-log-keeps-the-quorum-away.md)
 - [salvage-needs-id-and-place-together](salvage-needs-id-and-place-together.md)

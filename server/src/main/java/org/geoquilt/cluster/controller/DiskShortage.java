@@ -54,9 +54,14 @@ final class DiskShortage {
         : node.freeBytes() + onDiskOf(node, all, DiskSurvey.Use::passingBytes);
   }
 
-  /** On a disk that takes no write at all, dropping even a small table must free its room. */
+  /**
+   * On a disk that takes no write at all, dropping even a small table must free its room. That does
+   * not hold while more is there only for a while, since any user can make temporary tables.
+   */
   private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
-    return historyOn(node, all) > (node.isUnwritable() ? 0 : LEAST_HISTORY * wantedBy(node, all));
+    long history = historyOn(node, all);
+    return history > LEAST_HISTORY * wantedBy(node, all)
+        || (node.isUnwritable() && history > onDiskOf(node, all, DiskSurvey.Use::passingBytes));
   }
 
   static long historyOn(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {

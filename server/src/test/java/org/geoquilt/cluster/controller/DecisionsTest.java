@@ -291,6 +291,14 @@ class DecisionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, true", "50, false"})
+  void testSmallHistoryGoesOnlyIfNothingPassingBlocksTheDisk(long passing, boolean givesWay) {
+    DiskSurvey.Use use = new DiskSurvey.Use("one", 1000, 0, passing, 10, 0, 0, false, true);
+    Map<String, DiskSurvey.Use> uses = Map.of("a", use, "b", use, "c", use);
+    assertThat(new DiskShortage(() -> uses).confirm(layout("abc"))).isEqualTo(givesWay);
+  }
+
+  @ParameterizedTest
   @CsvSource({"300, 50, false", "210, 50, true", "0, 100, true", "0, 101, false", "0, 0, false"})
   void testLoadersRowsGiveWayToHistoryUpToItsReserve(long free, long history, boolean giveWay) {
     assertThat(
