@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A directory of files whose content can be computed again. No failure of the disk is an error
- * here, and nothing is synced. A reader gets only records that the same build wrote under the same
+ * here. A file is synced all the same, since after a loss of power every worker would otherwise
+ * compute everything at once. A reader gets only records that the same build wrote under the same
  * name, so these files have no format to keep compatible. One thread at a time may write a name.
  *
  * <pre>
@@ -75,6 +76,7 @@ public final class CacheFiles {
       // Not its parents, or this would bring back the directory of a node that has been deleted.
       if (!Files.exists(volume.path())) {
         Files.createDirectory(volume.path());
+        volume.disk().syncDirectory(volume.path().toAbsolutePath().getParent());
       }
       if (isShortOfRoom()) {
         return false;
@@ -85,8 +87,10 @@ public final class CacheFiles {
           position = append(file, name, position, records.next());
         }
         append(file, name, position, new byte[0]);
+        file.sync();
       }
       Files.move(partial, pathOf(name), StandardCopyOption.ATOMIC_MOVE);
+      volume.disk().syncDirectory(volume.path());
       return true;
     } catch (IOException e) {
       LOG.debug("could not write {}: {}", partial, e.toString());
