@@ -100,7 +100,7 @@ public final class Worker {
             "The version for which it has last copied shapes beyond its border before any query.",
             warmUp::versionOfRims);
     node.repeatRarely("save indexes", SWEEP_PAUSE, warmUp::saveIndexes);
-    node.own(new SegmentService(store, node.server(), node.routes(), tasks::isBusy, warmUp))
+    node.own(new SegmentService(store, node.server(), node.routes(), tasks.background(), warmUp))
         .hurryMovesWhile(tasks::isOverloaded);
     StaggeredMerges turns =
         StaggeredMerges.serve(
@@ -108,7 +108,7 @@ public final class Worker {
             node.client(),
             () -> node.catalog().latest().layout().mirrorsOf(node.name()),
             tasks::cpu);
-    node.own(new LayerService(store, node.server(), tasks::isBusy, turns, warmUp));
+    node.own(new LayerService(store, node.server(), tasks.background(), turns, warmUp));
     SegmentService.relay(node.server(), node.client());
     Controller.relay(node.server(), node.client());
     LoadFactory.relay(node.server(), node.client());

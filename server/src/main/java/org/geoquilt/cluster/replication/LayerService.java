@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcServer;
@@ -35,7 +35,7 @@ public final class LayerService implements AutoCloseable {
   private final SegmentStore store;
   private final WarmUpListener warmUp;
   private final StaggeredMerges turns;
-  private final BooleanSupplier coresAreBusy;
+  private final BackgroundBudget budget;
   private final ExecutorService checkpointers =
       SegmentService.threads("checkpoint-", CHECKPOINT_THREADS);
   private final ExecutorService recentMerger = SegmentService.threads("merge-recent-", 1);
@@ -49,13 +49,13 @@ public final class LayerService implements AutoCloseable {
   public LayerService(
       SegmentStore store,
       RpcServer server,
-      BooleanSupplier coresAreBusy,
+      BackgroundBudget budget,
       StaggeredMerges turns,
       WarmUpListener warmUp) {
     this.turns = turns;
     this.warmUp = warmUp;
     this.store = store;
-    this.coresAreBusy = coresAreBusy;
+    this.budget = budget;
     server.serve(
         SegmentProtocol.CHECKPOINT,
         order ->
@@ -113,7 +113,7 @@ public final class LayerService implements AutoCloseable {
   }
 
   private Runnable pause() {
-    Runnable throttle = new BackgroundThrottle(coresAreBusy);
+    Runnable throttle = budget.throttle();
     return () -> {
       if (mergers.isShutdown()) {
         throw new CancellationException("the worker is stopping");

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -79,7 +80,7 @@ public final class SegmentService implements AutoCloseable {
 
   private final PeerRoutes peers;
   private final WarmUpListener warmUp;
-  private final BooleanSupplier coresAreBusy;
+  private final BackgroundBudget budget;
   private volatile BooleanSupplier isOverloaded = () -> false;
   private final LongAdder fetchedBytes = new LongAdder();
   private final ThreadPoolExecutor receivers = threads("receive-", RECEIVING_THREADS);
@@ -97,11 +98,11 @@ public final class SegmentService implements AutoCloseable {
       SegmentStore store,
       RpcServer server,
       PeerRoutes peers,
-      BooleanSupplier coresAreBusy,
+      BackgroundBudget budget,
       WarmUpListener warmUp) {
     this.warmUp = warmUp;
     this.store = store;
-    this.coresAreBusy = coresAreBusy;
+    this.budget = budget;
     this.peers = peers;
     server.serve(SegmentProtocol.RECEIVE, this::receive);
     server.serve(SegmentProtocol.APPEND, this::append);
@@ -210,7 +211,7 @@ public final class SegmentService implements AutoCloseable {
       SegmentProtocol.Assembly order,
       IncomingCall<SegmentProtocol.Assembly, SegmentProtocol.Assembled> call) {
     SegmentAssembly assembly =
-        new SegmentAssembly(store, peers, order, new BackgroundThrottle(coresAreBusy));
+        new SegmentAssembly(store, peers, order, budget.throttle());
     call.onCancel(assembly::cancel);
     call.send(on(assemblers, assembly::run));
   }
@@ -219,7 +220,7 @@ public final class SegmentService implements AutoCloseable {
       SegmentProtocol.SpoolShare share,
       IncomingCall<SegmentProtocol.SpoolShare, SegmentProtocol.Chunk> call) {
     OutputStream out = SegmentProtocol.sending(share.part().id(), call::send);
-    Runnable pause = new BackgroundThrottle(coresAreBusy);
+    Runnable pause = budget.throttle();
     store.spools().export(share.spool(), share.part(), share.ranges(), out, pause);
     return new EmptyMessage();
   }
@@ -284,7 +285,7 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
-  /** A move is what ends an overload, so its copies do not give way to queries during one. */
+  /** A move is what ends an overload, so its copies get half of the time during one. */
   public void hurryMovesWhile(BooleanSupplier overloaded) {
     isOverloaded = overloaded;
   }
@@ -293,13 +294,14 @@ public final class SegmentService implements AutoCloseable {
       SegmentProtocol.LayerShare share,
       IncomingCall<SegmentProtocol.LayerShare, SegmentProtocol.LayerChunk> call) {
     Runnable pause =
-        new BackgroundThrottle(
-            switch (share.yielding()) {
-              case NEVER -> () -> false;
-              case UNLESS_OVERLOADED ->
-                  () -> coresAreBusy.getAsBoolean() && !isOverloaded.getAsBoolean();
-              case ALWAYS -> coresAreBusy;
-            });
+        budget.throttle(
+            () ->
+                switch (share.yielding()) {
+                  case NEVER -> 0;
+                  case UNLESS_OVERLOADED ->
+                      isOverloaded.getAsBoolean() ? 1 : BackgroundBudget.USUAL_RESTS;
+                  case ALWAYS -> BackgroundBudget.USUAL_RESTS;
+                });
     LayerTransfer.send(store, share, call::send, pause);
     return new EmptyMessage();
   }

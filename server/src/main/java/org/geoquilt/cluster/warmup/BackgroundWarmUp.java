@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.store.SegmentStore;
@@ -113,7 +112,7 @@ final class BackgroundWarmUp {
     if (!tables.equals(tablesOfRims)) {
       tablesOfRims = tables;
       owesGuesses = true;
-      Runnable throttle = new BackgroundThrottle(tasks::isBusy);
+      Runnable throttle = tasks.background().throttle();
       rims.run(
           snapshot,
           () -> {

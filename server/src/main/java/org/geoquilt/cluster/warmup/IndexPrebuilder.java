@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.warmup;
 
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -7,14 +8,12 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.health.SlowStart;
-import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -111,10 +110,9 @@ final class IndexPrebuilder {
   /**
    * Goes on until the checkpoint throws.
    *
-   * @param busy says whether queries want the cores
    * @param afterGlance is told every second or so whether the indexes have just been built
    */
-  void keepWarm(BooleanSupplier busy, Runnable checkpoint, Consumer<Boolean> afterGlance) {
+  void keepWarm(BackgroundBudget budget, Runnable checkpoint, Consumer<Boolean> afterGlance) {
     long bytes = 0;
     int glances = 0;
     while (true) {
@@ -125,7 +123,7 @@ final class IndexPrebuilder {
         glances = 0;
       }
       boolean looks = Integer.bitCount(glances) == 1;
-      Runnable pause = new BackgroundThrottle(busy, RESTS_WHILE_BUSY);
+      Runnable pause = budget.throttle(() -> RESTS_WHILE_BUSY);
       boolean built = looks && glances <= LAST_LOOK && buildWhileCalm(pause, checkpoint);
       if (glances <= LAST_LOOK && (!looks || built)) {
         glances++;

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 record Rehearsal(
     TaskService tasks, TaskService.WarmUp kind, Supplier<Snapshot> snapshot, KeyRanges keys) {
-  private static final Duration TASK_LIMIT = Duration.ofSeconds(5);
+  /** It includes the time in which the task gives way to real ones. */
+  private static final Duration TASK_LIMIT = Duration.ofSeconds(15);
 
   /** A plan that took this long to fail is not tried again. */
   private static final long SLOW_FAILURE_NANOS = Duration.ofSeconds(1).toNanos();

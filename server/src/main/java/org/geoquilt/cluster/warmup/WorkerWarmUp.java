@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.health.SlowStart;
-import org.geoquilt.cluster.replication.BackgroundThrottle;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.WarmUpListener;
 import org.geoquilt.cluster.worker.TaskService;
@@ -85,9 +84,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   /** Real tasks that have run for this long have had their code compiled. */
   private static final Duration WARM_ENOUGH = Duration.ofSeconds(10);
-
-  /** All mirrors warm up for a move together, and with a third of their time they fell behind. */
-  private static final int RESTS_WHILE_BUSY = 6;
 
   private static final Duration REPAIR_POLL = Duration.ofMillis(200);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
@@ -191,7 +187,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
           if (enabled) {
             attempt(
                 "indexing",
-                () -> prebuilder.keepWarm(tasks::isBusy, this::requireOpen, this::afterGlance));
+                () -> prebuilder.keepWarm(tasks.background(), this::requireOpen, this::afterGlance));
           }
         };
     if (!closed) {
@@ -315,7 +311,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
       return;
     }
     long began = System.nanoTime();
-    Runnable throttle = new BackgroundThrottle(tasks::isBusy, RESTS_WHILE_BUSY);
+    Runnable throttle = tasks.background().throttle(() -> TaskService.RESTS_OF_A_WARM_UP);
     Runnable checkpoint =
         until(
             LIMIT,

@@ -61,6 +61,9 @@ public final class TaskService {
 
   public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
 
+  /** All mirrors warm up for a move together, and with a third of their time they fell behind. */
+  public static final int RESTS_OF_A_WARM_UP = 6;
+
   private static final int WEDGED_INSPECTIONS = 10;
 
   /** A smaller plan is not worth counting, since there is a limit on tasks. */
@@ -72,6 +75,7 @@ public final class TaskService {
   private final KeyProfiler profiler;
   private final MemoryBudget memory;
   private final TaskScheduler scheduler;
+  private final BackgroundBudget background;
   private final Map<Long, QueryMemory> queryMemory = new ConcurrentHashMap<>();
 
   private final SlowStart slowStart = new SlowStart();
@@ -91,6 +95,7 @@ public final class TaskService {
     this.store = store;
     this.memory = memory;
     this.scheduler = new TaskScheduler(cores, memory);
+    this.background = new BackgroundBudget(scheduler::isFull, cores);
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
     this.rims = new RimCache(store, dispatcher, memory.cache());
@@ -162,9 +167,9 @@ public final class TaskService {
     return scheduler.inspect() >= WEDGED_INSPECTIONS;
   }
 
-  /** Whether every core has a task. */
-  public boolean isBusy() {
-    return scheduler.isFull();
+  /** Returns what shares the cores between the tasks and the work that no query waits for. */
+  public BackgroundBudget background() {
+    return background;
   }
 
   /** Whether so many tasks wait that only giving rows away will help. */
@@ -262,6 +267,9 @@ public final class TaskService {
             rims,
             keepsSpools,
             acquireMemory(task.query(), task.principal()));
+    if (warmUp != null) {
+      scope.throttleBy(background.throttle(() -> RESTS_OF_A_WARM_UP));
+    }
     if (warmUp != null && warmUp.kind == WarmUp.MADE_UP) {
       scope.askNoNeighbour();
     }

@@ -66,6 +66,7 @@ final class WorkerScope extends QueryScope {
   private final List<DoubleSupplier> scans = new ArrayList<>();
   private final List<byte[]> unsent = new ArrayList<>();
   private WorkTrace trace = WorkTrace.NONE;
+  private Runnable throttle = () -> {};
   private boolean asksNeighbours = true;
   private long unsentBytes;
   private Snapshot snapshot;
@@ -167,6 +168,11 @@ final class WorkerScope extends QueryScope {
     }
   }
 
+  /** Has a warm-up's task give way to real ones at each of its checkpoints. */
+  void throttleBy(Runnable pause) {
+    throttle = pause;
+  }
+
   /** Has the task fail where it would send remote probes, and add no keys to any rim. */
   void askNoNeighbour() {
     asksNeighbours = false;
@@ -202,6 +208,7 @@ final class WorkerScope extends QueryScope {
   public void checkpoint() {
     Checkpoint.reached();
     handle.checkpoint();
+    throttle.run();
     throwIfCancelled();
     if (handle.cpuNanos() - reportedCpuNanos >= REPORT_CPU_NANOS || mustSayItIsLong()) {
       flush();

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -48,7 +49,7 @@ class SegmentFetchTest {
               name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
       service =
           new SegmentService(
-              store, server, new PeerRoutes(client, List::of), () -> false, WarmUpListener.NONE);
+              store, server, new PeerRoutes(client, List::of), new BackgroundBudget(() -> false, 1), WarmUpListener.NONE);
       addresses.put(name, "localhost:" + server.port());
     }
 

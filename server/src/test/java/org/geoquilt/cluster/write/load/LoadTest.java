@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.load;
 
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,7 +129,7 @@ class LoadTest {
                 store,
                 server,
                 new PeerRoutes(client, List::of),
-                () -> false,
+                new BackgroundBudget(() -> false, 1),
                 WarmUpListener.NONE)));
     String address = "localhost:" + server.port();
     catalog

@@ -1,5 +1,8 @@
-package org.geoquilt.cluster.replication;
+package org.geoquilt.cluster.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs steps of a millisecond on a simulated clock, with rests of at most six times the work. */
-class BackgroundThrottleTest {
+class BackgroundBudgetTest {
   private static final long MILLI = 1_000_000;
   private static final long MILLIS_IN_ALL = 60_000;
 
@@ -19,10 +22,20 @@ class BackgroundThrottleTest {
   private record Shares(double idle, double busy) {}
 
   private static Shares work(LongPredicate isBusyAtMilli) {
+    return work(isBusyAtMilli, 1);
+  }
+
+  /** The jobs take their steps by turns, as threads on one core would. */
+  private static Shares work(LongPredicate isBusyAtMilli, int jobs) {
     AtomicLong now = new AtomicLong();
-    Runnable throttle =
-        new BackgroundThrottle(
-            () -> isBusyAtMilli.test(now.get() / MILLI), 6, now::get, now::addAndGet);
+    long[] cpu = new long[jobs];
+    AtomicInteger running = new AtomicInteger();
+    BackgroundBudget budget =
+        new BackgroundBudget(
+            () -> isBusyAtMilli.test(now.get() / MILLI),
+            1,
+            new BackgroundBudget.Clocks(now::get, () -> cpu[running.get()], now::addAndGet));
+    List<Runnable> throttles = Stream.generate(() -> budget.throttle(() -> 6)).limit(jobs).toList();
     double idle = 0;
     double busy = 0;
     while (now.get() < MILLIS_IN_ALL * MILLI) {
@@ -31,7 +44,9 @@ class BackgroundThrottleTest {
       } else {
         idle++;
       }
-      throttle.run();
+      cpu[running.get()] += MILLI;
+      throttles.get(running.get()).run();
+      running.set((running.get() + 1) % jobs);
     }
     return new Shares(idle / MILLIS_IN_ALL, busy / MILLIS_IN_ALL);
   }
@@ -56,5 +71,11 @@ class BackgroundThrottleTest {
     Shares shares = work(milli -> milli % 100 >= idlePercent);
 
     assertThat(shares.idle() + shares.busy()).isBetween(0.135, 0.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12, 36})
+  void testManyJobsTogetherGetTheShareOfOne(int jobs) {
+    assertThat(work(_ -> true, jobs).busy()).isBetween(0.135, 0.15);
   }
 }
