@@ -1,8 +1,5 @@
 package org.geoquilt.storage.layer;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
-import com.google.common.collect.Multimaps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,9 +61,7 @@ public final class LayerCompactor {
   /** Held during a checkpoint. */
   private final ReentrantLock absorbing = new ReentrantLock();
 
-  /** The storages whose synced layers are being merged, each with the newest version concerned. */
-  private final Multimap<Long, Long> merging =
-      Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
+  private final RunningMerges merging = new RunningMerges();
 
   private record Rest(long until, long mostBytes) {}
 
@@ -196,7 +191,12 @@ public final class LayerCompactor {
     List<Change> changes =
         table.changes.between(
             gaps.stream().mapToLong(LayerMap.Gap::from).min().orElseThrow(), log.version());
-    changes.forEach(change -> change.attached().forEach(source -> absorb(source, keys)));
+    for (Change change : changes) {
+      for (ChangeLog source : change.attached()) {
+        absorb(source, keys);
+        set.table(source.storage()).isHandedOn = true;
+      }
+    }
     List<Layer> made = new ArrayList<>();
     try {
       gaps.forEach(gap -> fill(log, gap, made));
@@ -255,11 +255,13 @@ public final class LayerCompactor {
    * While one thread is in a long merge, another that calls this merges the newer layers.
    */
   public void mergeSynced(Runnable pause) {
-    mergeSynced(MergeTurns.ALWAYS, pause);
+    mergeSynced(MergePace.of(pause));
   }
 
-  /** The same, but a merge waits for its turn unless the disk is short of space. */
-  public void mergeSynced(MergeTurns turns, Runnable pause) {
+  /**
+   * The same, but a merge waits for its turn unless it is overdue or the disk is short of space.
+   */
+  public void mergeSynced(MergePace pace) {
     rests.values().removeIf(rest -> rest.until - set.now() <= 0);
     for (TableLayers table : set.tables()) {
       if (!table.settled && table.checkpoint != null) {
@@ -270,9 +272,9 @@ public final class LayerCompactor {
             unchanged.compareTo(MergePolicy.SETTLED) >= 0
                 && joining == MergePolicy.Joining.ALL_SHAPES
                 && !keepsSurplus(table)
-                && !merging.containsKey(table.storage)
+                && !merging.concern(table)
                 && !rests.containsKey(table.storage);
-        merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), turns, pause);
+        merge(table, () -> table.checkpoint, MergePolicy.onDisk(unchanged, joining), pace);
       }
     }
   }
@@ -286,7 +288,14 @@ public final class LayerCompactor {
    * Merges a table's synced layers as if its loads had ended, and says whether no merge is left.
    */
   public boolean mergeLoaded(long storage, Runnable pause) {
+    return mergeLoaded(storage, pause, pause);
+  }
+
+  /** The same, with the pauses of a {@link MergePace}. */
+  public boolean mergeLoaded(long storage, Runnable pause, Runnable overduePause) {
     TableLayers table = set.table(storage);
+    // No query reads a staging table, so its merge hurries only once it has been published.
+    Runnable oncePublished = () -> (table.isHandedOn ? overduePause : pause).run();
     // A warm-up follows, so this is the cheapest moment to be rid of rows that have moved away.
     table.keepsSurplusUntil = set.now();
     if (table.checkpoint != null) {
@@ -294,10 +303,9 @@ public final class LayerCompactor {
           table,
           () -> table.checkpoint,
           MergePolicy.onDisk(MergePolicy.QUIET, MergePolicy.Joining.BY_SIZE),
-          MergeTurns.ALWAYS,
-          pause);
+          new MergePace(MergeTurns.ALWAYS, pause, oncePublished));
     }
-    return !merging.containsKey(storage);
+    return !merging.concern(table);
   }
 
   /**
@@ -312,21 +320,16 @@ public final class LayerCompactor {
         table,
         () -> table.checkpoint == null ? copied : assigned.isEmpty() ? table.checkpoint : null,
         policy,
-        MergeTurns.ALWAYS,
-        pause);
+        MergePace.of(pause));
   }
 
   /** Asks for the order before each merge, and stops if that is null. */
   private void merge(
-      TableLayers table,
-      Supplier<TableCheckpoint> order,
-      MergePolicy policy,
-      MergeTurns turns,
-      Runnable pause) {
+      TableLayers table, Supplier<TableCheckpoint> order, MergePolicy policy, MergePace pace) {
     try {
       // Each merge leaves fewer layers or rows. The limit is for a feed that keeps adding some.
       int left = table.synced.size() + 2;
-      while (left > 0 && mergeOnce(table, order.get(), policy, turns, pause)) {
+      while (left > 0 && mergeOnce(table, order.get(), policy, pace)) {
         left--;
       }
     } catch (SqlException e) {
@@ -336,25 +339,24 @@ public final class LayerCompactor {
   }
 
   private boolean mergeOnce(
-      TableLayers table,
-      TableCheckpoint checkpoint,
-      MergePolicy policy,
-      MergeTurns turns,
-      Runnable pause) {
+      TableLayers table, TableCheckpoint checkpoint, MergePolicy policy, MergePace pace) {
     MergePlan plan;
     long bytes;
     synchronized (merging) {
-      plan = checkpoint == null ? null : choose(table, checkpoint, policy).orElse(null);
+      boolean mayMerge = checkpoint != null && !table.isHandedOn;
+      plan = mayMerge ? choose(table, checkpoint, policy).orElse(null) : null;
       if (plan == null) {
         return false;
       }
       bytes = plan.bytes(files);
-      merging.put(table.storage, plan.rewrite().layer().through());
+      merging.add(plan.rewrite());
     }
     long began = set.now();
     try {
-      Runnable work = () -> store.install(checkpoint.log(), List.of(plan.execute(files, pause)));
-      if (turns.tryRun(files.isShortOfSpace() ? 0 : bytes, work)) {
+      boolean isOverdue = plan.isOverdue(files);
+      Runnable pause = isOverdue ? pace.overduePause() : pace.pause();
+      Runnable work = () -> install(table, checkpoint.log(), plan, plan.execute(files, pause));
+      if (pace.turns().tryRun(isOverdue || files.isShortOfSpace() ? 0 : bytes, work)) {
         return true;
       }
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -363,18 +365,40 @@ public final class LayerCompactor {
       rests.put(table.storage, new Rest(set.now() + rest, bytes / SMALLER_RATIO));
       throw e;
     } finally {
-      merging.remove(table.storage, plan.rewrite().layer().through());
+      merging.remove(plan.rewrite());
     }
     // It is not this merge's turn, but a much smaller one need not wait with it.
     table.settled = false;
     return bytes / SMALLER_RATIO < policy.mostBytes()
-        && mergeOnce(table, checkpoint, policy.upTo(bytes / SMALLER_RATIO), turns, pause);
+        && mergeOnce(table, checkpoint, policy.upTo(bytes / SMALLER_RATIO), pace);
+  }
+
+  /**
+   * A table to which the rows were appended during the merge gets the new segment too. It gets it
+   * first, since their old storage may be dropped at any moment.
+   */
+  private void install(TableLayers table, ChangeLog log, MergePlan plan, Layer merged) {
+    absorbing.lock();
+    try {
+      for (TableLayers heir : set.tables()) {
+        if (table.isHandedOn && !heir.isHandedOn && heir.checkpoint != null) {
+          List<Layer> inherited =
+              heir.synced.stream().flatMap(layer -> plan.applyTo(layer, merged).stream()).toList();
+          if (!inherited.isEmpty()) {
+            store.install(heir.checkpoint.log(), inherited);
+          }
+        }
+      }
+      store.install(log, List.of(merged));
+    } finally {
+      absorbing.unlock();
+    }
   }
 
   private Optional<MergePlan> choose(
       TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
     ChangeLog log = checkpoint.log();
-    long busyThrough = merging.get(table.storage).stream().reduce(0L, Math::max);
+    long busyThrough = merging.busyThrough(table);
     long mostBytes =
         Math.min(
             policy.mostBytes(),

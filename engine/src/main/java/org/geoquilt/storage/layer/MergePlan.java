@@ -27,6 +27,9 @@ record MergePlan(Rewrite rewrite, List<Piece> kept) {
   /** The largest of the archives that merge may have so many times the rows of the others. */
   private static final int RATIO = 2;
 
+  /** So many large segments at the same keys make a query about twice as dear as one does. */
+  private static final int OVERDUE_SEGMENTS = 12;
+
   /** Joins the layer's pieces as they are. */
   static MergePlan unchanged(ChangeLog log, Layer layer) {
     return new MergePlan(Rewrite.of(log, layer.storedAs(List.of()), 0), layer.pieces());
@@ -117,6 +120,56 @@ record MergePlan(Rewrite rewrite, List<Piece> kept) {
   /** The size of the segments that are rewritten. */
   long bytes(LayerFiles files) {
     return rewrite.layer().pieces().stream().mapToLong(piece -> files.size(piece).bytes()).sum();
+  }
+
+  /** See {@link MergePace#overduePause}. */
+  boolean isOverdue(LayerFiles files) {
+    return rewrite.layer().unarchived().stream()
+            .map(files::size)
+            .filter(size -> size.rows() > MergePolicy.MOST_ROWS_IN_MEMORY)
+            .count()
+        >= OVERDUE_SEGMENTS;
+  }
+
+  /**
+   * Returns another storage's layer with the merged segment in place of its sources, if an append
+   * has given it all of those. A merge without tombstones keeps every row, so the rows stay the
+   * same.
+   *
+   * @param merged what {@link #execute} has returned
+   */
+  Optional<Layer> applyTo(Layer heir, Layer merged) {
+    Layer read = rewrite.layer();
+    if (!read.keys().contains(heir.keys())
+        || read.pieces().stream()
+            .anyMatch(piece -> piece.part().tombstones() || piece.isArchived())) {
+      return Optional.empty();
+    }
+    long version = heir.through();
+    List<Piece> sources = attached(read.pieces(), heir, version);
+    List<Piece> pieces =
+        new ArrayList<>(heir.pieces().stream().map(piece -> within(piece, heir)).toList());
+    if (sources.isEmpty() || !sources.stream().allMatch(pieces::remove)) {
+      return Optional.empty();
+    }
+    pieces.addAll(
+        0,
+        attached(
+            merged.pieces().stream().filter(piece -> !kept.contains(piece)).toList(),
+            heir,
+            version));
+    return Optional.of(heir.storedAs(pieces));
+  }
+
+  private static List<Piece> attached(List<Piece> pieces, Layer heir, long version) {
+    return pieces.stream()
+        .filter(piece -> piece.keys().intersects(heir.keys()))
+        .map(piece -> within(piece, heir).attachedAt(version))
+        .toList();
+  }
+
+  private static Piece within(Piece piece, Layer layer) {
+    return piece.at(piece.keys().intersection(layer.keys()));
   }
 
   /** Writes the new segments, and returns the layer that takes the place of the old one. */

@@ -38,6 +38,9 @@ final class TableLayers {
   /** Until this time, no large segment is rewritten to be rid of rows that have moved away. */
   volatile long keepsSurplusUntil;
 
+  /** Whether an append has given its rows to another table, which merges them from then on. */
+  volatile boolean isHandedOn;
+
   /** Whether no merge on disk will be due until something changes. */
   volatile boolean settled;
 

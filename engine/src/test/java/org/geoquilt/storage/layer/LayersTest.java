@@ -153,11 +153,11 @@ class LayersTest {
         stores.checkpoint(stores.first(), KeyRanges.ALL);
       }
       int unmerged = TestLayers.segmentFiles(stores.path(0)).size();
-      stores.first().compactor().mergeSynced((_, _) -> false, () -> {});
+      stores.first().compactor().mergeSynced(new MergePace((_, _) -> false, () -> {}, () -> {}));
       assertThat(TestLayers.segmentFiles(stores.path(0))).hasSize(unmerged);
       assertThat(stores.first().compactor().isSettled()).isFalse();
 
-      stores.first().compactor().mergeSynced(MergeTurns.ALWAYS, () -> {});
+      stores.first().compactor().mergeSynced(() -> {});
       assertThat(TestLayers.segmentFiles(stores.path(0))).hasSizeLessThan(unmerged);
       assertThat(stores.check(stores.first(), stores.history.latest())).isPositive();
     }

@@ -1,19 +1,14 @@
 package org.geoquilt.cluster.controller;
 
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -29,8 +24,6 @@ import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcException;
-import org.geoquilt.storage.PartRef;
-import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.sampling.Sample;
@@ -55,14 +48,6 @@ public final class ControlClient implements LoadPreparation {
   /** How long a rebalance goes on without a controller that takes it on. */
   private static final Duration ELECTION_LIMIT = Duration.ofSeconds(60);
 
-  private static final Duration MERGE_LIMIT = Duration.ofMinutes(1);
-
-  /** A slow worker of one core takes about half of this to merge a row and index it. */
-  private static final Duration MERGE_LIMIT_PER_ROW = Duration.ofNanos(30_000);
-
-  /** Queries would notice the merging of a load with this many rows on each worker. */
-  private static final long BULKY_ROWS_PER_WORKER = 1 << 17;
-
   /** A part costs each replica a call and a sync, which fewer rows do not repay. */
   private static final long LEAST_ROWS_SENT_AHEAD = 750_000;
 
@@ -80,13 +65,16 @@ public final class ControlClient implements LoadPreparation {
   private final RpcClient client;
   private final PeerRoutes routes;
   private final WorkerFanOut fanOut;
+  private final LoadSettling settling;
   private final HistoryReserve historyReserve;
 
   public ControlClient(Catalog catalog, RpcClient client) {
     this.catalog = catalog;
     this.client = client;
     routes = new PeerRoutes(client, catalog.members()::workersUp);
-    fanOut = new WorkerFanOut(catalog.members(), new RemoteReplicas(routes));
+    Replicas replicas = new RemoteReplicas(routes);
+    fanOut = new WorkerFanOut(catalog.members(), replicas);
+    settling = new LoadSettling(catalog, fanOut, replicas, System::nanoTime);
     historyReserve = new HistoryReserve(catalog, client);
   }
 
@@ -159,71 +147,25 @@ public final class ControlClient implements LoadPreparation {
 
   @Override
   public void awaitMerging(List<Part> added, Snapshot base, Duration loadTook) {
+    afterCommit(() -> settling.awaitMerging(added, base, loadTook));
+  }
+
+  @Override
+  public void awaitWarmUp(List<Table> appended) {
+    afterCommit(() -> settling.awaitWarmUp(appended));
+  }
+
+  private static void afterCommit(Runnable wait) {
     try {
-      Set<Long> large =
-          added.stream()
-              .filter(part -> isBulky(part.rows()))
-              .map(Part::id)
-              .collect(Collectors.toSet());
-      if (!large.isEmpty() && LayoutReservation.active(catalog).isEmpty()) {
-        List<Table> shared = new ArrayList<>();
-        for (Table table : catalog.latest().tables()) {
-          Set<Long> listed = table.log().listedParts().map(PartRef::id).collect(Collectors.toSet());
-          long own =
-              added.stream()
-                  .filter(part -> !part.tombstones() && listed.contains(part.id()))
-                  .mapToLong(Part::rows)
-                  .sum();
-          if (!Collections.disjoint(large, listed)
-              && isBulky(base.table(table.id()).map(table::since).orElse(table).rows() - own)) {
-            shared.add(table);
-          }
-        }
-        merge(shared, Comparators.min(loadTook, MERGE_LIMIT), () -> {});
-      }
+      wait.run();
     } catch (SqlException _) {
       // The load has committed, and its client must hear of nothing else.
     }
   }
 
-  /**
-   * Lets the workers merge the segments of large tables before readers get to see them, for {@link
-   * #limitOfMerging} at most.
-   *
-   * @param checkpoint called often; it throws to stop waiting
-   */
+  /** See {@link LoadSettling#awaitMerged(List, Runnable)}. */
   public void awaitMerged(List<Table> tables, Runnable checkpoint) {
-    List<Table> bulky = tables.stream().filter(table -> isBulky(table.rows())).toList();
-    long rows = bulky.stream().mapToLong(Table::rows).sum();
-    merge(bulky, limitOfMerging(rows, catalog.members().workers().size()), checkpoint);
-  }
-
-  /**
-   * The limit is for a worker that is stuck, so it must outlast one that is only slow. A worker
-   * that is still merging when the rows are published begins that merge again for their new table,
-   * beside queries that its unmerged segments make dear. See journal/bugs/published-unmerged.md.
-   */
-  static Duration limitOfMerging(long rows, int workers) {
-    return MERGE_LIMIT.plus(MERGE_LIMIT_PER_ROW.multipliedBy(rows / Math.max(1, workers)));
-  }
-
-  private boolean isBulky(long rows) {
-    return rows >= BULKY_ROWS_PER_WORKER * Math.max(1, catalog.members().workers().size());
-  }
-
-  private void merge(List<Table> tables, Duration limit, Runnable checkpoint) {
-    if (!tables.isEmpty()) {
-      List<TableCheckpoint> logs =
-          tables.stream()
-              .map(table -> new TableCheckpoint(table.committed().log().abridged(), 0))
-              .toList();
-      fanOut.checkpoint(
-          Maps.transformValues(
-              catalog.latest().layout().rangesByWorker(),
-              keys -> new Replicas.Checkpoints(logs, keys, true)),
-          limit,
-          checkpoint);
-    }
+    settling.awaitMerged(tables, checkpoint);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.member.Member;
@@ -240,10 +242,24 @@ final class TileMover {
     }
     Layout current = catalog.latest().layout();
     Set<String> givenUp = detector.givenUp(current);
-    fanOut.copy(copies, rate, () -> supervise(current, layout, givenUp));
+    Runnable supervision = () -> supervise(current, layout, givenUp);
+    fanOut.copy(copies, rate, layout.rangesByWorker(), supervision);
+    if (!rate.equals(CopyRate.UNLIMITED)) {
+      fanOut.warmUp(givers(current, layout, copies.keySet()), rate, supervision);
+    }
     ReplicaReports after = fanOut.reports(snapshot.version());
     judgeNewcomers(copies, current.workers(), after);
     return after;
+  }
+
+  /** Returns the keys that a target leaves to those workers that lose some, and fetch none. */
+  private static Map<String, KeyRanges> givers(Layout current, Layout target, Set<String> takers) {
+    Map<String, KeyRanges> before = current.rangesByWorker();
+    return Maps.filterEntries(
+        target.rangesByWorker(),
+        after ->
+            !takers.contains(after.getKey())
+                && !after.getValue().contains(before.getOrDefault(after.getKey(), KeyRanges.NONE)));
   }
 
   private void supervise(Layout current, Layout target, Set<String> givenUpBefore) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.controller;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -132,6 +133,17 @@ class WorkerFanOut {
 
   /** The same, calling {@code meanwhile} every moment. If that throws, the copies are cancelled. */
   void copy(Map<String, List<Replicas.Copy>> copies, CopyRate rate, Runnable meanwhile) {
+    copy(copies, rate, Maps.transformValues(copies, Replicas.Copy::keysOf), meanwhile);
+  }
+
+  /**
+   * The same, where each worker warms up for the tasks on some keys, and not on its copies alone.
+   */
+  void copy(
+      Map<String, List<Replicas.Copy>> copies,
+      CopyRate rate,
+      Map<String, KeyRanges> keysAfter,
+      Runnable meanwhile) {
     Semaphore permits = new Semaphore(rate.workers());
     each(
         copies.keySet().stream()
@@ -144,7 +156,12 @@ class WorkerFanOut {
           Runnable endTurn = () -> permits.release(hasTurn.getAndSet(false) ? 1 : 0);
           try {
             if (!Thread.currentThread().isInterrupted()) {
-              replicas.copy(worker, copies.get(worker), rate.bytesPerSecond(), endTurn);
+              replicas.copy(
+                  worker,
+                  copies.get(worker),
+                  rate.bytesPerSecond(),
+                  keysAfter.get(worker),
+                  endTurn);
             }
             return worker;
           } finally {
@@ -152,6 +169,11 @@ class WorkerFanOut {
           }
         },
         meanwhile);
+  }
+
+  /** Lets workers that fetch nothing in a move warm up for the keys that it leaves them. */
+  void warmUp(Map<String, KeyRanges> keysAfter, CopyRate rate, Runnable meanwhile) {
+    copy(Maps.transformValues(keysAfter, _ -> List.of()), rate, keysAfter, meanwhile);
   }
 
   void checkpoint(String worker, Replicas.Checkpoints order) {

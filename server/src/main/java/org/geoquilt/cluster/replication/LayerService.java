@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.cluster.worker.BackgroundBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +10,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.LockSupport;
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcServer;
+import org.geoquilt.storage.layer.MergePace;
 import org.geoquilt.storage.layer.TableCheckpoint;
 import org.geoquilt.storage.store.SegmentStore;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class LayerService implements AutoCloseable {
   private final SegmentStore store;
   private final WarmUpListener warmUp;
   private final StaggeredMerges turns;
+  private final ProgressWatch progress = new ProgressWatch(System::nanoTime);
   private final BackgroundBudget budget;
   private final ExecutorService checkpointers =
       SegmentService.threads("checkpoint-", CHECKPOINT_THREADS);
@@ -57,32 +59,37 @@ public final class LayerService implements AutoCloseable {
     this.store = store;
     this.budget = budget;
     server.serve(
-        SegmentProtocol.CHECKPOINT,
-        order ->
-            store
-                .disk()
-                .unlessHung(
-                    () -> CompletableFuture.supplyAsync(() -> checkpoint(order), checkpointers)));
+        SegmentProtocol.CHECKPOINT, order -> await(() -> checkpoint(order), order.awaitsMerges()));
+    server.serve(SegmentProtocol.PUBLISHED, _ -> await(warmUp::published, false));
     store.layers().onChange(this::noteChange);
     timer.start();
   }
 
+  private EmptyMessage await(Runnable work, boolean isWatched) {
+    store
+        .disk()
+        .unlessHung(
+            () -> {
+              CompletableFuture<Void> end = CompletableFuture.runAsync(work, checkpointers);
+              return isWatched ? progress.watch(end) : end;
+            });
+    return new EmptyMessage();
+  }
+
   /** One table that fails holds up no other. */
-  private EmptyMessage checkpoint(Replicas.Checkpoints order) {
+  private void checkpoint(Replicas.Checkpoints order) {
     order
         .tables()
         .forEach(table -> attempt(() -> store.compactor().checkpoint(table, order.keys())));
-    for (TableCheckpoint table :
-        order.awaitsMerges() ? order.tables() : List.<TableCheckpoint>of()) {
-      while (!store.compactor().mergeLoaded(table.log().storage(), pause())
-          && !checkpointers.isShutdown()) {
-        LockSupport.parkNanos(LOAD_POLL.toNanos());
-      }
-    }
     if (order.awaitsMerges()) {
-      warmUp.loaded();
+      for (TableCheckpoint table : order.tables()) {
+        while (!store.compactor().mergeLoaded(table.log().storage(), pause(), this::step)
+            && !checkpointers.isShutdown()) {
+          LockSupport.parkNanos(LOAD_POLL.toNanos());
+        }
+      }
+      warmUp.loaded(progress::step);
     }
-    return new EmptyMessage();
   }
 
   private void noteChange(long storage) {
@@ -103,8 +110,9 @@ public final class LayerService implements AutoCloseable {
       while (true) {
         Thread.sleep(MERGE_PAUSE);
         turns.noteQueries();
+        progress.look();
         if (mergers.getQueue().isEmpty() && !store.compactor().isSettled()) {
-          mergers.execute(() -> attempt(() -> store.compactor().mergeSynced(turns, pause())));
+          mergers.execute(() -> attempt(this::mergeSynced));
         }
       }
     } catch (InterruptedException | RejectedExecutionException _) {
@@ -112,14 +120,23 @@ public final class LayerService implements AutoCloseable {
     }
   }
 
+  private void mergeSynced() {
+    store.compactor().mergeSynced(new MergePace(turns, pause(), this::step));
+  }
+
   private Runnable pause() {
     Runnable throttle = budget.throttle();
     return () -> {
-      if (mergers.isShutdown()) {
-        throw new CancellationException("the worker is stopping");
-      }
+      step();
       throttle.run();
     };
+  }
+
+  private void step() {
+    if (mergers.isShutdown()) {
+      throw new CancellationException("the worker is stopping");
+    }
+    progress.step();
   }
 
   private void attempt(Runnable work) {

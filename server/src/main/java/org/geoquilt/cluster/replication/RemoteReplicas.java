@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
+import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcException;
 import org.geoquilt.rpc.RpcMethod;
@@ -30,12 +32,17 @@ public final class RemoteReplicas implements Replicas {
 
   @Override
   public void copy(String worker, List<Copy> copies, long bytesPerSecond) {
-    copy(worker, copies, bytesPerSecond, () -> {});
+    copy(worker, copies, bytesPerSecond, Copy.keysOf(copies), () -> {});
   }
 
   @Override
-  public void copy(String worker, List<Copy> copies, long bytesPerSecond, Runnable fetched) {
-    SegmentProtocol.Fetch order = new SegmentProtocol.Fetch(copies, bytesPerSecond);
+  public void copy(
+      String worker,
+      List<Copy> copies,
+      long bytesPerSecond,
+      KeyRanges keysAfter,
+      Runnable fetched) {
+    SegmentProtocol.Fetch order = new SegmentProtocol.Fetch(copies, bytesPerSecond, keysAfter);
     explained(
         worker,
         () -> {
@@ -50,7 +57,13 @@ public final class RemoteReplicas implements Replicas {
 
   @Override
   public void checkpoint(String worker, Checkpoints order) {
-    call(worker, SegmentProtocol.CHECKPOINT, order);
+    Duration limit = order.awaitsMerges() ? WHILE_IT_PROGRESSES : REWRITE_LIMIT;
+    explained(worker, () -> routes.call(worker, SegmentProtocol.CHECKPOINT, order, limit));
+  }
+
+  @Override
+  public void warmUpForPublished(String worker) {
+    call(worker, SegmentProtocol.PUBLISHED, new EmptyMessage());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.replication;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,9 @@ import org.geoquilt.storage.store.Inventory;
  * and fails with a {@code SqlException}. What a call returns has been synced.
  */
 public interface Replicas {
+  /** The limit of a call that its worker ends by itself when its work stands still. */
+  Duration WHILE_IT_PROGRESSES = Duration.ofDays(7);
+
   /**
    * Fetch whatever the worker lacks of a log's rows in some ranges, from any of these peers. What
    * none of them gives, it salvages from corrupt files. The log is not abridged.
@@ -27,6 +31,11 @@ public interface Replicas {
       this(log, ranges, peers, false);
     }
 
+    /** Returns the keys of all these copies. */
+    public static KeyRanges keysOf(List<Copy> copies) {
+      return copies.stream().map(Copy::ranges).reduce(KeyRanges.NONE, KeyRanges::union);
+    }
+
     /** A copy of a part that is not committed yet. */
     public Copy(long part, KeyRanges ranges, List<String> peers) {
       this(ChangeLog.ofPending(List.of(new PartRef(part, false, ranges))), ranges, peers);
@@ -36,7 +45,8 @@ public interface Replicas {
   /**
    * Take the changes of some tables into synced layers, at the keys that the worker is given.
    *
-   * @param awaitsMerges whether the call returns only when those layers have been merged
+   * @param awaitsMerges whether the call returns only when those layers have been merged. It fails
+   *     if the merges stand still
    */
   record Checkpoints(List<TableCheckpoint> tables, KeyRanges keys, boolean awaitsMerges) {}
 
@@ -93,13 +103,23 @@ public interface Replicas {
   /**
    * The same. A worker warms up after a throttled copy, and {@code fetched} is called before that,
    * as soon as it needs its peers no more.
+   *
+   * @param keysAfter those for whose tasks it warms up
    */
-  default void copy(String worker, List<Copy> copies, long bytesPerSecond, Runnable fetched) {
+  default void copy(
+      String worker,
+      List<Copy> copies,
+      long bytesPerSecond,
+      KeyRanges keysAfter,
+      Runnable fetched) {
     copy(worker, copies, bytesPerSecond);
   }
 
   /** The next inventory says how far the worker got. */
   void checkpoint(String worker, Checkpoints order);
+
+  /** Returns when the worker is ready for queries on the rows that a bulk load has published. */
+  default void warmUpForPublished(String worker) {}
 
   void discard(String worker, Discard discard);
 }

@@ -137,7 +137,7 @@ public final class SegmentProtocol {
 
   record SpoolShare(Spool spool, PartIdentity part, KeyRanges ranges) {}
 
-  record Fetch(List<Replicas.Copy> copies, long bytesPerSecond) {}
+  record Fetch(List<Replicas.Copy> copies, long bytesPerSecond, KeyRanges keysAfter) {}
 
   record AsOf(long version) {}
 
@@ -182,6 +182,9 @@ public final class SegmentProtocol {
 
   static final RpcMethod.Unary<Replicas.Checkpoints, EmptyMessage> CHECKPOINT =
       new RpcMethod.Unary<>("segment/Checkpoint", Replicas.Checkpoints.class, EmptyMessage.class);
+
+  static final RpcMethod.Unary<EmptyMessage, EmptyMessage> PUBLISHED =
+      new RpcMethod.Unary<>("segment/Published", EmptyMessage.class, EmptyMessage.class);
 
   /** No chunk comes if the worker can fill none of the gap. */
   static final RpcMethod.ServerStreaming<LayerShare, LayerChunk> EXPORT_LAYER =

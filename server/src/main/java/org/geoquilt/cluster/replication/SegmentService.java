@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.cluster.worker.BackgroundBudget;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import org.geoquilt.cluster.worker.ThreadLimit;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
@@ -135,6 +135,7 @@ public final class SegmentService implements AutoCloseable {
             SegmentProtocol.COPY,
             SegmentProtocol.EXPORT_LAYER,
             SegmentProtocol.CHECKPOINT,
+            SegmentProtocol.PUBLISHED,
             SegmentProtocol.DISCARD,
             StaggeredMerges.ASK)
         .forEach(method -> Relay.offer(server, client, method));
@@ -210,8 +211,7 @@ public final class SegmentService implements AutoCloseable {
   private void assemble(
       SegmentProtocol.Assembly order,
       IncomingCall<SegmentProtocol.Assembly, SegmentProtocol.Assembled> call) {
-    SegmentAssembly assembly =
-        new SegmentAssembly(store, peers, order, budget.throttle());
+    SegmentAssembly assembly = new SegmentAssembly(store, peers, order, budget.throttle());
     call.onCancel(assembly::cancel);
     call.send(on(assemblers, assembly::run));
   }
@@ -265,23 +265,23 @@ public final class SegmentService implements AutoCloseable {
                         .toArray(CompletableFuture<?>[]::new)));
     if (fetching.isThrottled()) {
       call.send(new EmptyMessage());
-      on(warmers, () -> prepareForCutover(order.copies(), fetching));
+      on(warmers, () -> prepareForCutover(order, fetching));
     }
   }
 
   /** Only the bulk of a move is throttled. No load waits for it, so it can wait for this. */
-  private EmptyMessage prepareForCutover(List<Replicas.Copy> copies, SegmentFetch fetching) {
+  private EmptyMessage prepareForCutover(SegmentProtocol.Fetch order, SegmentFetch fetching) {
     Runnable checkpoint =
         () -> {
           if (fetching.isAbandoned()) {
             throw new SqlException(SqlState.QUERY_CANCELED, "the move has been given up");
           }
         };
-    copies.stream()
+    order.copies().stream()
         .map(Replicas.Copy::log)
         .filter(log -> log.pending().isEmpty())
         .forEach(log -> store.compactor().mergeCopied(log, checkpoint));
-    warmUp.copied(copies, checkpoint);
+    warmUp.moving(order.copies(), order.keysAfter(), checkpoint);
     return new EmptyMessage();
   }
 

@@ -1,17 +1,26 @@
 package org.geoquilt.cluster.replication;
 
 import java.util.List;
+import org.geoquilt.geometry.KeyRanges;
 
 /**
  * Makes a worker ready for queries on many new rows, before any query is sent to them. Each call
- * takes a bounded time, and never fails.
+ * does a bounded amount of work, and never fails. It passes its checkpoint often, which throws to
+ * stop.
  */
 public interface WarmUpListener {
   WarmUpListener NONE = new WarmUpListener() {};
 
-  /** The rows of a bulk load have been merged, and its client is waiting. */
-  default void loaded() {}
+  /** The rows of a bulk load have been merged, and its client is waiting for their indexes. */
+  default void loaded(Runnable checkpoint) {}
 
-  /** A move has made these copies, and its cutover is waiting. The checkpoint throws to stop. */
-  default void copied(List<Replicas.Copy> copies, Runnable checkpoint) {}
+  /** Those rows have been published, and the client is waiting still. */
+  default void published() {}
+
+  /**
+   * A move has made these copies, which may be none, and its cutover is waiting.
+   *
+   * @param keysAfter those that the worker's tasks will then ask for
+   */
+  default void moving(List<Replicas.Copy> copies, KeyRanges keysAfter, Runnable checkpoint) {}
 }

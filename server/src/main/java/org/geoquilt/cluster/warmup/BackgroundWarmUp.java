@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Snapshot;
@@ -20,7 +21,7 @@ import org.geoquilt.storage.store.SegmentStore;
  * See journal/first-seconds.md.
  */
 final class BackgroundWarmUp {
-  /** A load waits a minute at most for its slowest worker. */
+  /** The gateway of a load says when it has published it, but may fail before that. */
   private static final Duration WATCH = Duration.ofSeconds(90);
 
   private static final Duration CATALOG_PAUSE = Duration.ofSeconds(1);
@@ -40,10 +41,12 @@ final class BackgroundWarmUp {
   /** The tables that the last load's warm-up saw. Once there are others, it has been published. */
   private volatile List<Long> loadedTables = List.of();
 
+  private final ReentrantLock copying = new ReentrantLock();
+  private volatile List<Long> tablesOfRims = List.of();
+  private volatile boolean owesGuesses;
+
   // These belong to the thread that glances.
   private long watchesUntil = System.nanoTime();
-  private List<Long> tablesOfRims = List.of();
-  private boolean owesGuesses;
   private Duration seenWork = Duration.ZERO;
 
   BackgroundWarmUp(
@@ -96,7 +99,14 @@ final class BackgroundWarmUp {
       if (!LikelyJoins.storagesOf(snapshot).equals(loadedTables)) {
         watchesUntil = System.nanoTime();
       }
-      copyRims(snapshot, checkpoint);
+      // Queries do not stop it, since they would copy the same rims at a greater cost.
+      Runnable throttle = tasks.background().throttle();
+      copyRims(
+          snapshot,
+          () -> {
+            checkpoint.run();
+            throttle.run();
+          });
     }
     if (guessing) {
       rims.keep();
@@ -106,20 +116,25 @@ final class BackgroundWarmUp {
     }
   }
 
-  /** Queries do not stop it, since they would copy the same rims at a greater cost. */
-  private void copyRims(Snapshot snapshot, Runnable checkpoint) {
+  /** Copies the likely rims, unless it has done so for these tables. Any thread may call this. */
+  void copyRims(Snapshot snapshot, Runnable checkpoint) {
     List<Long> tables = LikelyJoins.storagesOf(snapshot);
-    if (!tables.equals(tablesOfRims)) {
-      tablesOfRims = tables;
-      owesGuesses = true;
-      Runnable throttle = tasks.background().throttle();
-      rims.run(
-          snapshot,
-          () -> {
-            checkpoint.run();
-            throttle.run();
-          });
+    copying.lock();
+    try {
+      if (!tables.equals(tablesOfRims)) {
+        tablesOfRims = tables;
+        owesGuesses = true;
+        rims.run(snapshot, checkpoint);
+      }
+    } finally {
+      copying.unlock();
     }
+  }
+
+  /** The same, when the worker's border has moved. */
+  void copyRimsAgain(Snapshot snapshot, Runnable checkpoint) {
+    tablesOfRims = List.of();
+    copyRims(snapshot, checkpoint);
   }
 
   private void guessWhileIdle(Runnable checkpoint) {

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.warmup;
 
-import org.geoquilt.cluster.worker.BackgroundBudget;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.health.SlowStart;
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.JoinIndexPrebuild;
 import org.geoquilt.operator.memory.DerivedDataCache;

@@ -1,12 +1,16 @@
 package org.geoquilt.cluster.warmup;
 
+import static org.geoquilt.cluster.warmup.WarmUpStep.attempt;
+import static org.geoquilt.cluster.warmup.WarmUpStep.millisSince;
+import static org.geoquilt.cluster.warmup.WarmUpStep.require;
+import static org.geoquilt.cluster.warmup.WarmUpStep.until;
+
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -55,7 +59,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
 
   private static final long LEAST_HEAP_BYTES = 384 << 20;
 
-  /** No warm-up holds back a start, a load or a move for longer. */
+  /** No warm-up holds back a start for longer. Loads and moves wait for theirs to end. */
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
   /** A worker that lacks rows can answer no query, so this time is not counted in the limit. */
@@ -70,6 +74,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private static final long BYTES_FOR_A_SECOND = 64 << 20;
 
   private static final Duration GUESSING_LIMIT = Duration.ofSeconds(20);
+
+  /** Published rows have their rims, so made-up queries get so many times as long on them. */
+  private static final int GUESSING_ONCE_PUBLISHED = 2;
 
   /** After a restart of the whole cluster, queries that were waiting arrive within this time. */
   private static final Duration START_OF_TRAFFIC = Duration.ofSeconds(10);
@@ -102,6 +109,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
   private final AtomicLong guessedBytes = new AtomicLong();
+  private volatile Duration guessingTime = Duration.ZERO;
   private volatile boolean joinsTraffic;
   private volatile boolean closed;
   private Thread background;
@@ -187,7 +195,8 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
           if (enabled) {
             attempt(
                 "indexing",
-                () -> prebuilder.keepWarm(tasks.background(), this::requireOpen, this::afterGlance));
+                () ->
+                    prebuilder.keepWarm(tasks.background(), this::requireOpen, this::afterGlance));
           }
         };
     if (!closed) {
@@ -198,7 +207,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private void afterRestart() {
     long began = System.nanoTime();
     try {
-      attempt("reading indexes", () -> loadIndexes(until(LIMIT, () -> {})));
+      attempt("reading indexes", () -> loadIndexes(until(LIMIT, this::requireOpen)));
       attempt("rehearsing", this::replayMirrors);
     } finally {
       tasks.slowStart().release(System.nanoTime());
@@ -233,7 +242,10 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     }
     joinsTraffic = true;
     Runnable unneeded =
-        () -> require(tasks.cpu().compareTo(NOTABLE_WORK) < 0, "queries need the worker");
+        () -> {
+          requireOpen();
+          require(tasks.cpu().compareTo(NOTABLE_WORK) < 0, "queries need the worker");
+        };
     Runnable repairing = until(REPAIR_LIMIT, unneeded);
     while (!store.held(latest.get().logs()).contains(ownKeys(latest.get()))) {
       repairing.run();
@@ -242,36 +254,68 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     Runnable checkpoint = until(LIMIT, unneeded);
     prebuilder.buildAll(latest.get(), checkpoint);
     attempt("copying rims", () -> rims.run(latest.get(), checkpoint));
-    // Real queries would wait for what the first rounds derive, so only the later ones are cut
-    // short.
-    Runnable briefly = until(REPLAY_LIMIT, checkpoint);
-    Rehearsal replay =
-        new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, latest, ownKeys(latest.get()));
-    replay.run(() -> plans, ROUNDS_TO_DERIVE, checkpoint);
-    replay.run(() -> plans, ROUNDS_TO_COMPILE - ROUNDS_TO_DERIVE, briefly);
+    replay(plans, latest, ownKeys(latest.get()), checkpoint);
   }
 
   @Override
-  public void loaded() {
+  public void loaded(Runnable checkpoint) {
     prepare(
         "a load",
-        () -> {},
+        checkpoint,
         paced -> {
           Snapshot snapshot = latest.get();
           unawaited.noteLoad(snapshot);
-          indexAndRehearse(snapshot, ownKeys(snapshot), List.of(), paced);
+          prebuilder.buildAll(snapshot, paced);
+          guessOnNewRows(snapshot, ownKeys(snapshot), paced);
         });
   }
 
   @Override
-  public void copied(List<Replicas.Copy> copies, Runnable checkpoint) {
-    KeyRanges keys =
-        copies.stream().map(Replicas.Copy::ranges).reduce(KeyRanges.NONE, KeyRanges::union);
+  public void published() {
+    prepare(
+        "published rows",
+        () -> {},
+        paced -> {
+          Snapshot snapshot = latest.get();
+          unawaited.copyRims(snapshot, paced);
+          Duration work = tasks.cpu();
+          Runnable unneeded =
+              () -> {
+                paced.run();
+                require(tasks.cpu().minus(work).compareTo(NOTABLE_WORK) < 0, "queries have come");
+              };
+          if (isNew()) {
+            Duration limit = guessingTime.multipliedBy(GUESSING_ONCE_PUBLISHED);
+            guesses.run(snapshot, ownKeys(snapshot), until(limit, unneeded));
+          }
+        });
+  }
+
+  /**
+   * Rollups belong to the very keys that a task asks for, so the tasks are replayed with those that
+   * they will have. A worker that only gives keys away has few indexes and no rims to add.
+   */
+  @Override
+  public void moving(List<Replicas.Copy> copies, KeyRanges keysAfter, Runnable checkpoint) {
     List<String> peers = copies.stream().flatMap(copy -> copy.peers().stream()).distinct().toList();
     prepare(
         "a move",
         checkpoint,
-        paced -> indexAndRehearse(asCopied(latest.get(), copies), keys, peers, paced));
+        paced -> {
+          Snapshot snapshot = asCopied(latest.get(), copies);
+          List<Plan> plans =
+              isNew() ? List.of() : TaskReplay.plansOf(tasks.recentTasks(), snapshot);
+          plans = plans.isEmpty() ? TaskReplay.fetch(rpc, peers, snapshot) : plans;
+          if (!copies.isEmpty()) {
+            prebuilder.buildAll(snapshot, paced);
+            attempt("copying rims", () -> unawaited.copyRimsAgain(snapshot, paced));
+          }
+          if (plans.isEmpty()) {
+            guessOnNewRows(snapshot, keysAfter, paced);
+          } else {
+            replay(plans, () -> snapshot, keysAfter, paced);
+          }
+        });
   }
 
   /** Takes tables back to the versions that were copied. Later rows come only at the cutover. */
@@ -291,21 +335,16 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return copied;
   }
 
-  private void indexAndRehearse(
-      Snapshot snapshot, KeyRanges keys, List<String> peers, Runnable checkpoint) {
-    prebuilder.buildAll(snapshot, checkpoint);
-    List<Plan> plans = TaskReplay.fetch(rpc, peers, snapshot);
-    if (!plans.isEmpty()) {
-      replay(plans, snapshot, keys, checkpoint);
-    } else if (isNew()) {
+  private void guessOnNewRows(Snapshot snapshot, KeyRanges keys, Runnable checkpoint) {
+    if (isNew()) {
       long stored = store.bytes();
       long millis = 1000 * (stored - guessedBytes.getAndSet(stored)) / BYTES_FOR_A_SECOND;
-      Duration limit = Comparators.min(Duration.ofMillis(millis), GUESSING_LIMIT);
-      guesses.run(snapshot, keys, until(limit, checkpoint));
+      guessingTime = Comparators.min(Duration.ofMillis(millis), GUESSING_LIMIT);
+      guesses.run(snapshot, keys, until(guessingTime, checkpoint));
     }
   }
 
-  /** Runs a step with a checkpoint that limits its time, and that gives way to queries. */
+  /** Runs a step with a checkpoint that gives way to queries. */
   private void prepare(String cause, Runnable caller, Consumer<Runnable> step) {
     if (!enabled || store.bytes() < SlowStart.LEAST_STORED_BYTES) {
       return;
@@ -313,12 +352,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     long began = System.nanoTime();
     Runnable throttle = tasks.background().throttle(() -> TaskService.RESTS_OF_A_WARM_UP);
     Runnable checkpoint =
-        until(
-            LIMIT,
-            () -> {
-              caller.run();
-              throttle.run();
-            });
+        () -> {
+          caller.run();
+          requireOpen();
+          throttle.run();
+        };
     unawaited.pauseFor(() -> attempt("rehearsing", () -> step.accept(checkpoint)));
     if (isNew()) {
       tasks.slowStart().release(System.nanoTime());
@@ -331,51 +369,34 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return tasks.cpu().compareTo(WARM_ENOUGH) < 0;
   }
 
-  private void replay(List<Plan> plans, Snapshot snapshot, KeyRanges keys, Runnable checkpoint) {
+  /**
+   * Real queries would wait for what the first rounds derive, so only those rounds' own CPU time
+   * counts against their limit, and not the time for which they give way.
+   */
+  private void replay(
+      List<Plan> plans, Supplier<Snapshot> snapshot, KeyRanges keys, Runnable checkpoint) {
     joinsTraffic = true;
-    new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, () -> snapshot, keys)
-        .run(
-            () -> plans,
-            isNew() ? ROUNDS_TO_COMPILE : ROUNDS_TO_DERIVE,
-            until(REPLAY_LIMIT, checkpoint));
+    Runnable briefly = until(REPLAY_LIMIT, checkpoint);
+    Rehearsal replay = new Rehearsal(tasks, TaskService.WarmUp.REPLAYED, snapshot, keys);
+    Duration most = tasks.warmUpCpu().plus(REPLAY_LIMIT);
+    replay.run(
+        () -> plans,
+        ROUNDS_TO_DERIVE,
+        () -> {
+          checkpoint.run();
+          require(tasks.warmUpCpu().compareTo(most) < 0, "its tasks are too dear");
+        });
+    if (isNew()) {
+      replay.run(() -> plans, ROUNDS_TO_COMPILE - ROUNDS_TO_DERIVE, briefly);
+    }
   }
 
   private KeyRanges ownKeys(Snapshot snapshot) {
     return snapshot.layout().rangesByWorker().getOrDefault(worker, KeyRanges.NONE);
   }
 
-  /** Returns a checkpoint that also throws once the time is up, or the worker is stopping. */
-  private Runnable until(Duration limit, Runnable checkpoint) {
-    long deadline = System.nanoTime() + limit.toNanos();
-    return () -> {
-      checkpoint.run();
-      requireOpen();
-      require(System.nanoTime() - deadline < 0, "its time is up");
-    };
-  }
-
   private void requireOpen() {
     require(!closed, "the worker is stopping");
-  }
-
-  private static void require(boolean mayGoOn, String otherwise) {
-    if (!mayGoOn) {
-      throw new CancellationException(otherwise);
-    }
-  }
-
-  private static void attempt(String what, Runnable step) {
-    try {
-      step.run();
-    } catch (CancellationException e) {
-      LOG.debug("stopped {}: {}", what, e.getMessage());
-    } catch (RuntimeException | OutOfMemoryError e) {
-      LOG.info("gave up {}: {}", what, e.toString());
-    }
-  }
-
-  private static long millisSince(long nanos) {
-    return Duration.ofNanos(System.nanoTime() - nanos).toMillis();
   }
 
   @Override

@@ -61,8 +61,8 @@ public final class TaskService {
 
   public static final Duration INSPECTION_PAUSE = Duration.ofMillis(500);
 
-  /** All mirrors warm up for a move together, and with a third of their time they fell behind. */
-  public static final int RESTS_OF_A_WARM_UP = 6;
+  /** All mirrors warm up for a move together, so it takes a quarter of their busy time at most. */
+  public static final int RESTS_OF_A_WARM_UP = 3;
 
   private static final int WEDGED_INSPECTIONS = 10;
 
@@ -180,6 +180,11 @@ public final class TaskService {
   /** What the tasks of queries have used so far. */
   public Duration cpu() {
     return Duration.ofNanos(scheduler.cpuNanos());
+  }
+
+  /** Returns what the tasks of warm-ups have used so far. */
+  public Duration warmUpCpu() {
+    return Duration.ofNanos(warmUpScheduler.get().cpuNanos());
   }
 
   /**

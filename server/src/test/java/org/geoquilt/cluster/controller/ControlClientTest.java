@@ -1,10 +1,8 @@
 package org.geoquilt.cluster.controller;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.geoquilt.metadata.Catalog;
@@ -16,13 +14,6 @@ import org.geoquilt.rpc.RpcClient;
 import org.junit.jupiter.api.Test;
 
 class ControlClientTest {
-  /** Workers of one core took over two minutes for their shares of these rows. */
-  @Test
-  void publishingOutwaitsSlowMergesOfAProductionShare() {
-    assertThat(ControlClient.limitOfMerging(4_000_000_000L, 400))
-        .isBetween(Duration.ofMinutes(5), Duration.ofMinutes(10));
-  }
-
   @Test
   void testDrainCountsWorkersWhoseArrivalWasNotYetReported() {
     MemoryEnsemble ensemble = new MemoryEnsemble();
@@ -50,11 +41,5 @@ class ControlClientTest {
               () -> new ControlClient(unwatched, client).drain("worker-1", stopBeforeMoving))
           .isInstanceOf(CancellationException.class);
     }
-  }
-
-  @Test
-  void stuckWorkerHoldsUpFewRowsForAboutAMinute() {
-    assertThat(ControlClient.limitOfMerging(1_000_000, 6))
-        .isBetween(Duration.ofSeconds(60), Duration.ofSeconds(70));
   }
 }

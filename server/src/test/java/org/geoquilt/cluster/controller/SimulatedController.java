@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 import org.geoquilt.cluster.simulation.Timeline;
 import org.geoquilt.cluster.simulation.World;
 import org.geoquilt.error.SqlException;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.tiling.sampling.Sample;
@@ -45,6 +46,10 @@ public final class SimulatedController {
     SimulatedFanOut(Catalog catalog) {
       super(catalog.members(), world);
     }
+
+    /** A simulated worker derives nothing. */
+    @Override
+    void warmUp(Map<String, KeyRanges> keysAfter, CopyRate rate, Runnable meanwhile) {}
 
     @Override
     CopyFailures failures() {

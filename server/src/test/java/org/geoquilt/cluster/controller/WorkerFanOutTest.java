@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.geoquilt.cluster.replication.Replicas;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.member.Member;
 import org.geoquilt.metadata.member.Registration;
@@ -24,7 +25,12 @@ class WorkerFanOutTest {
     final AtomicInteger mostFetching = new AtomicInteger();
 
     @Override
-    public void copy(String worker, List<Copy> copies, long bytesPerSecond, Runnable fetched) {
+    public void copy(
+        String worker,
+        List<Copy> copies,
+        long bytesPerSecond,
+        KeyRanges keysAfter,
+        Runnable fetched) {
       copy(worker, copies, bytesPerSecond);
       fetched.run();
       warmUps.arriveAndAwaitAdvance();

@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.replication;
 
-import org.geoquilt.cluster.worker.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.rpc.PeerRoutes;
 import org.geoquilt.rpc.RpcClient;
@@ -49,7 +49,11 @@ class SegmentFetchTest {
               name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
       service =
           new SegmentService(
-              store, server, new PeerRoutes(client, List::of), new BackgroundBudget(() -> false, 1), WarmUpListener.NONE);
+              store,
+              server,
+              new PeerRoutes(client, List::of),
+              new BackgroundBudget(() -> false, 1),
+              WarmUpListener.NONE);
       addresses.put(name, "localhost:" + server.port());
     }
 

@@ -48,7 +48,7 @@ class RimPrefetchTest {
       analyst.run(
           "CALL system.append('new_plots', 'plots', 'new_ponds', 'ponds',"
               + " 'new_woods', 'woods', 'new_dots', 'dots')");
-      awaitRims(cluster);
+      assertRimsAreCopied(cluster);
       analyst.run("SET geoquilt.even_shares = on");
 
       assertThat(methods(analyst)).contains("join index").doesNotContain("tree search");
@@ -71,7 +71,7 @@ class RimPrefetchTest {
     }
   }
 
-  private static void awaitRims(TestCluster cluster) {
+  private static void assertRimsAreCopied(TestCluster cluster) {
     long published =
         cluster.catalog().latest().tables().stream()
             .mapToLong(table -> table.log().version())
@@ -80,7 +80,7 @@ class RimPrefetchTest {
     for (int worker = 1; worker <= WORKERS; worker++) {
       InetSocketAddress address = FreePorts.onLoopback(FreePorts.take(1));
       cluster.node("worker-" + worker).serveMonitor(address);
-      TestCluster.await(() -> versionOfRims(address) >= published);
+      assertThat(versionOfRims(address)).isGreaterThanOrEqualTo((double) published);
     }
   }
 

@@ -196,6 +196,7 @@ final class LoadCommitter {
     List<Part> added = parts.staged().stream().map(StagedPart::part).toList();
     try (WriteStep.Span _ = WriteStep.MERGING.begin()) {
       preparation.awaitMerging(added, writes.base(), since(began));
+      preparation.awaitWarmUp(Lists.transform(writes.appends(), TableAppend::source));
     }
     return committed;
   }

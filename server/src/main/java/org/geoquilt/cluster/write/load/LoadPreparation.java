@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.tiling.sampling.Sample;
 
 /** What a load owes the controller. All calls return within a bounded time. */
@@ -47,4 +48,10 @@ public interface LoadPreparation {
    * @param base the snapshot on which the load began
    */
   void awaitMerging(List<Part> added, Snapshot base, Duration loadTook);
+
+  /**
+   * Called after a commit that has appended these tables to others, and never fails. If they are
+   * large, it waits until the workers are ready for queries on their rows.
+   */
+  default void awaitWarmUp(List<Table> appended) {}
 }

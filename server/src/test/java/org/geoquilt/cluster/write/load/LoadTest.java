@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write.load;
 
-import org.geoquilt.cluster.worker.BackgroundBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.replication.Replicas;
 import org.geoquilt.cluster.replication.SegmentService;
 import org.geoquilt.cluster.replication.WarmUpListener;
+import org.geoquilt.cluster.worker.BackgroundBudget;
 import org.geoquilt.cluster.write.LoadFactory;
 import org.geoquilt.cluster.write.quorum.ReplicaRequest;
 import org.geoquilt.cluster.write.quorum.RpcTransport;
