@@ -1,5 +1,18 @@
 package org.geoquilt.join;
 
+import org.geoquilt.storage.format.SegmentFile;
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.CacheFiles;
+import org.geoquilt.error.SqlState;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.join.rollup.StoredRollups;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Arrays;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static org.geoquilt.expression.Expressions.call;
@@ -160,6 +173,110 @@ class RollupTest {
       assertThat(countInAreasFrom(3)).isEqualTo((size - 3L) * pointsInEach);
       assertThat(worker.counts).containsEntry("rollup", (size - 3L) * pointsInEach);
     }
+  }
+
+  @Test
+  void testRollupOutlastsTheSegmentsOfItsSide() {
+    List<Geometry> areas = makeTwoAreas();
+    countUntilRollupsServe(2);
+
+    replaceAreas(areas);
+    assertThat(rowsFromRollups(2)).isEqualTo(2L * POINTS);
+    delete(2, areas.subList(0, 1));
+    assertThat(rowsFromRollups(1)).isZero();
+  }
+
+  @Test
+  void testFirstTaskAfterARestartReadsTheStoredRollup(@TempDir Path home) {
+    CacheFiles files = storeRollups(home);
+
+    restartWith(files);
+    assertThat(rowsFromRollups(1)).isEqualTo(POINTS);
+    restartWith(new CacheFiles(Volume.of(home), "the next build"));
+    assertThat(rowsFromRollups(1)).isZero();
+  }
+
+  @Test
+  void testDamagedFileOfARollupIsNotBelieved(@TempDir Path home) throws IOException {
+    CacheFiles files = storeRollups(home);
+    Path file = home.resolve(files.names().getFirst());
+    byte[] sound = Files.readAllBytes(file);
+    for (int position = 0; position < sound.length; position += 1 + position) {
+      byte[] flipped = sound.clone();
+      flipped[position] ^= 1;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, position))) {
+        Files.write(file, damaged);
+        restartWith(files);
+        assertThat(rowsFromRollups(1)).isZero();
+        assertThat(file).doesNotExist();
+      }
+    }
+  }
+
+  @Test
+  void testFilesOfRollupsGoWithTheirSegmentOrWhenIdle(@TempDir Path home) {
+    CacheFiles files = storeRollups(home);
+    restartWith(files).save(List.of(), true);
+    assertThat(files.names()).isEmpty();
+
+    StoredRollups stored = restartWith(storeRollups(home));
+    stored.save(segmentFiles(), true);
+    assertThat(files.names()).isNotEmpty();
+    IntStream.range(0, 300).forEach(_ -> stored.save(segmentFiles(), true));
+    assertThat(files.names()).isEmpty();
+  }
+
+  /** Each task is cancelled as soon as it builds, as one that loses to its hedge may be. */
+  @Test
+  void testBuildOutlastsTheCancellationOfItsTask() {
+    worker.fastPaths = worthwhile -> worthwhile;
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    worker.atCheckpoint =
+        () -> {
+          isCancelled.compareAndSet(false, isAskedBy("LocalContext"));
+          if (isCancelled.get()) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "the task was cancelled");
+          }
+        };
+    assertThatThrownBy(() -> countUntilRollupsServe(1)).hasMessageContaining("cancelled");
+
+    worker.atCheckpoint = () -> {};
+    assertThat(rowsFromRollups(1)).isEqualTo(POINTS);
+  }
+
+  private void countUntilRollupsServe(int areas) {
+    worker.fastPaths = worthwhile -> worthwhile;
+    assertThat(IntStream.range(0, 30).anyMatch(_ -> rowsFromRollups(areas) > 0)).isTrue();
+  }
+
+  /** Counts all pairs, in so many areas, and returns how many of them rollups have given. */
+  private long rowsFromRollups(int areas) {
+    worker.counts.clear();
+    assertThat(count(">=", 0)).isEqualTo((long) areas * POINTS);
+    return worker.counts.getOrDefault("rollup", 0L);
+  }
+
+  private CacheFiles storeRollups(Path home) {
+    CacheFiles files = new CacheFiles(Volume.of(home), "this build");
+    StoredRollups stored = restartWith(files);
+    for (int round = 0; round < 2; round++) {
+      assertThat(files.names()).isEmpty();
+      countUntilRollupsServe(1);
+      stored.save(segmentFiles(), true);
+    }
+    assertThat(files.names()).hasSize(1);
+    return files;
+  }
+
+  private StoredRollups restartWith(CacheFiles files) {
+    worker.restart();
+    StoredRollups stored = new StoredRollups(files, worker.memory().cache());
+    stored.load(segmentFiles());
+    return stored;
+  }
+
+  private List<SegmentFile> segmentFiles() {
+    return List.of((SegmentFile) worker.tables.get(1L).rows().getFirst().segment());
   }
 
   /** The build would fail if it divided by the deleted area's code of 0. */

@@ -1,5 +1,12 @@
 package org.geoquilt.join;
 
+import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.disk.CacheFiles;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.join.rollup.StoredRollups;
+import org.junit.jupiter.api.io.TempDir;
+import java.time.Duration;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
@@ -51,6 +58,18 @@ class RollupsUnderChangeTest {
     long served =
         LongStream.range(first, first + SEEDS).parallel().filter(s -> new Trial(s).run()).count();
     assertThat(served).isGreaterThan(SEEDS / 2);
+  }
+
+  /** Rollups outlast the segments of their sides here, and the workers' processes. */
+  @Test
+  void testRollupsThatAreFoundAgainChangeNoAnswer(@TempDir Path home) {
+    long first = Long.getLong("firstSeed", 0);
+    long stored =
+        LongStream.range(first, first + SEEDS)
+            .parallel()
+            .filter(seed -> new Trial(seed).runWithRestarts(home.resolve("" + seed)))
+            .count();
+    assertThat(stored).isGreaterThan(SEEDS / 4);
   }
 
   private static final class Trial {
@@ -108,21 +127,52 @@ class RollupsUnderChangeTest {
     boolean run() {
       parts.stream().filter(_ -> random.nextBoolean()).forEach(cluster.uncommitted::add);
       for (int step = 0; step < STEPS; step++) {
-        for (int change = random.nextInt(4); change > 0; change--) {
-          long part = pick(random, parts);
-          if (!cluster.uncommitted.remove(part)) {
-            cluster.uncommitted.add(part);
-          }
-        }
+        changeParts(random.nextInt(4));
         if (random.nextInt(8) == 0) {
           cluster.rearrangeOne(tables);
         }
-        Plan plan = Optimizer.plan(query(), snapshot);
-        assertThat(answer(plan, step % 3 == 2 ? FastPaths.AT_RANDOM : FastPaths.ALWAYS))
-            .as("seed %d, step %d", seed, step)
-            .isEqualTo(answer(plan, FastPaths.NEVER));
+        compare(step);
       }
       return cluster.rowsCounted("rollup") > 0;
+    }
+
+    /** Returns whether some rollup had a file. */
+    boolean runWithRestarts(Path directory) {
+      CacheFiles files = new CacheFiles(Volume.of(directory), "this build");
+      StoredRollups stored = new StoredRollups(files, cluster.cache);
+      parts.stream().filter(_ -> random.nextBoolean()).forEach(cluster.uncommitted::add);
+      for (int step = 0; step < STEPS; step++) {
+        changeParts(random.nextInt(2));
+        if (random.nextBoolean()) {
+          cluster.rearrangeSides(tables);
+        }
+        if (random.nextInt(3) == 0) {
+          cluster.cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
+          stored = new StoredRollups(files, cluster.cache);
+          stored.load(cluster.segments());
+        }
+        for (int round = 0; round < 2; round++) {
+          compare(step);
+          stored.save(cluster.segments(), true);
+        }
+      }
+      return !files.names().isEmpty();
+    }
+
+    private void changeParts(int count) {
+      for (int change = 0; change < count; change++) {
+        long part = pick(random, parts);
+        if (!cluster.uncommitted.remove(part)) {
+          cluster.uncommitted.add(part);
+        }
+      }
+    }
+
+    private void compare(int step) {
+      Plan plan = Optimizer.plan(query(), snapshot);
+      assertThat(answer(plan, step % 3 == 2 ? FastPaths.AT_RANDOM : FastPaths.ALWAYS))
+          .as("seed %d, step %d", seed, step)
+          .isEqualTo(answer(plan, FastPaths.NEVER));
     }
 
     private List<String> answer(Plan plan, FastPaths paths) {

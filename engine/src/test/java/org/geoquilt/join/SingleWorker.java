@@ -31,8 +31,16 @@ final class SingleWorker implements TaskContext {
   Runnable atCheckpoint = () -> {};
 
   private final ShuffleFiles files = new ShuffleFiles();
-  private final MemoryBudget memory =
-      MemoryBudget.ofNode(1L << 30, Path.of(System.getProperty("java.io.tmpdir")));
+  private MemoryBudget memory = newMemory();
+
+  private static MemoryBudget newMemory() {
+    return MemoryBudget.ofNode(1L << 30, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Loses all that it has derived. */
+  void restart() {
+    memory = newMemory();
+  }
 
   List<String> answer(Plan plan) {
     return RandomJoinsTest.print(open(plan));

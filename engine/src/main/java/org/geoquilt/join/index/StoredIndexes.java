@@ -169,7 +169,8 @@ public final class StoredIndexes {
     return strata.containsKey(name.probes) && strata.containsKey(name.shapes);
   }
 
-  private static BiMap<String, Segment> byFingerprint(List<SegmentFile> segments) {
+  /** Names the strata of the segments that have places by their contents. */
+  public static BiMap<String, Segment> byFingerprint(List<SegmentFile> segments) {
     BiMap<String, Segment> strata = HashBiMap.create();
     for (SegmentFile file : segments) {
       if (file.schema().tiled() >= 0) {

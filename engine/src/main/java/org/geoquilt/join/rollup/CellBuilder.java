@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.runtime.Checkpoint;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -78,7 +79,7 @@ final class CellBuilder {
   Rollup rollup(Segment segment, RowRanges rows, int[] deleted) {
     try {
       Cells cells = new Cells(plan, aggregate(segment, rows, false, null));
-      return new Rollup(List.of(cells), pivot.present(), deleted);
+      return new Rollup(List.of(cells), pivot.present(), deleted, null);
     } catch (GivenUpException given) {
       return given.verdict;
     }
@@ -104,6 +105,12 @@ final class CellBuilder {
     if (rows.isEmpty()) {
       return Batch.concat(types, List.of());
     }
+    return Checkpoint.during(
+        local.context::checkpoint, () -> aggregateRows(segment, rows, evenIfDeleted, shapes));
+  }
+
+  private Batch aggregateRows(
+      Segment segment, RowRanges rows, boolean evenIfDeleted, BitSet shapes) {
     JoinedSegments.Term term =
         joined.ofCells(
             local,
@@ -136,7 +143,7 @@ final class CellBuilder {
         memory.resize(3 * bytes);
       }
       Batch all = Batch.concat(types, batches);
-      return plan.pivot == RollupPlan.NONE || all.size() == 0 ? all : withNumbers(all);
+      return RollupFormat.withShapes(all, plan.pivotColumn(), pivot::numbersOf);
     }
   }
 
@@ -159,14 +166,6 @@ final class CellBuilder {
         source.close();
       }
     };
-  }
-
-  /** Replaces the ids of the pivot's rows. */
-  private Batch withNumbers(Batch states) {
-    List<Vector> columns = new ArrayList<>(states.columns());
-    long[] ids = ((LongVector) columns.get(plan.dimensions.size())).values();
-    columns.set(plan.dimensions.size(), new LongVector(pivot.numbersOf(ids)));
-    return new Batch(states.size(), columns);
   }
 
   /**

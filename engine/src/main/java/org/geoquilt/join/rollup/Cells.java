@@ -90,7 +90,8 @@ final class Cells {
         plan, Batch.concat(plan.cellGrouping().stateTypes(), List.of(states(), other.states())));
   }
 
-  private Batch states() {
+  /** Returns the cells as the constructor takes them. */
+  Batch states() {
     int[] sliceOfCell = new int[size()];
     for (int slice = 0; slice < slices; slice++) {
       Arrays.fill(sliceOfCell, starts[slice], starts[slice + 1], slice);

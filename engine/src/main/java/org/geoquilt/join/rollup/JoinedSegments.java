@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ final class JoinedSegments {
   /** A segment is large if it has this share of the rows of its table's largest. */
   private static final int LARGEST_TO_LARGE = 4;
 
+  private static final int LARGEST_TO_SHARD = 256;
+  private static final int BYTES_A_SPLIT_KEY = 128;
+
   /** More new shapes are joined with whole chunks, since they leave few rows untouched. */
   private static final int MOST_PLACED_SHAPES = 1 << 10;
 
@@ -49,9 +53,16 @@ final class JoinedSegments {
    */
   private record Side(StoredTable table, long greatestId, List<Split> splits, boolean hasLater) {}
 
-  /** What a key says of one of those splits. */
+  /**
+   * What a key says of one of those splits.
+   *
+   * @param outer the digest of the segment's {@link Masks} if the side is the bridge, or else null
+   */
   private record SplitKey(
-      int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead) {}
+      int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead, HashCode outer) {}
+
+  /** The key under which the digest of some splits' rows is cached. */
+  private record DigestKey(Object splits, List<Object> lineages) {}
 
   /**
    * A segment's shapes, by whether they reach beyond some keys. The sets are shared. Rims grow with
@@ -69,38 +80,40 @@ final class JoinedSegments {
   /** The keys at which shapes that probe find all their matches. */
   private final KeyRanges region;
 
-  /** The digests of the masks of the bridge's large segments. */
-  private final List<HashCode> bridgeMasks = new ArrayList<>();
+  /** Of the scanned table, and then of each side. */
+  final List<Object> lineages = new ArrayList<>();
+
+  private long sideRows;
 
   JoinedSegments(RollupPlan plan, JoinContext task) {
     this.plan = plan;
     this.task = task;
-
+    lineages.add(task.context.lineageOf(plan.chain.scan().table()));
     KeyRanges held = KeyRanges.ALL;
     for (JoinEdge edge : plan.chain.edges()) {
-      int position = sides.size();
       Side side =
-          position == plan.pivot
+          sides.size() == plan.pivot
               ? new Side(task.tableOf(edge), Long.MAX_VALUE, List.of(), false)
-              : sideOf(edge, position == plan.bridge);
+              : sideOf(edge, sides.size() == plan.bridge);
       sides.add(side);
+      lineages.add(task.context.lineageOf(side.table.id));
       held = edge.readsRims() ? held.intersection(side.table.view.held()) : held;
-      for (Split split : side.splits) {
-
-        keys.add(
-            new SplitKey(
-                position,
-                task.context.memory().cache().identity(split.segment()),
-                split.ranges(),
-                Math.min(side.greatestId, split.segment().greatestRowId()),
-                side.table.deleted(split).fingerprint()));
-      }
     }
     region = held;
-    if (plan.bridge != RollupPlan.NONE) {
-      Side bridge = sides.get(plan.bridge);
-      bridge.splits.forEach(
-          split -> bridgeMasks.add(masks(bridge.table, split.segment(), region).digest));
+    for (int edge = 0; edge < sides.size(); edge++) {
+      Side side = sides.get(edge);
+      for (Split split : side.splits) {
+        Segment segment = split.segment();
+        sideRows += segment.ownRows();
+        keys.add(
+            new SplitKey(
+                edge,
+                task.context.memory().cache().identity(segment),
+                split.ranges(),
+                Math.min(side.greatestId, segment.greatestRowId()),
+                side.table.deleted(split).fingerprint(),
+                edge == plan.bridge ? masks(side.table, segment, region).digest : null));
+      }
     }
   }
 
@@ -109,11 +122,13 @@ final class JoinedSegments {
     List<Split> all = nonEmpty(table);
     List<Split> own = nonEmpty(task.table(table.id));
     int most = own.stream().mapToInt(split -> split.segment().ownRows()).max().orElse(0);
+    if (isBridge) {
+      List<Split> lasting = own.stream().filter(split -> lasts(split.segment(), own, most)).toList();
+      return new Side(table, Long.MAX_VALUE, lasting, lasting.size() < all.size());
+    }
     List<Split> large =
         own.stream().filter(split -> split.segment().ownRows() >= most / LARGEST_TO_LARGE).toList();
-    if (isBridge) {
-      return new Side(table, Long.MAX_VALUE, large, large.size() < all.size());
-    } else if (edge.kind() != JoinKind.INNER || large.isEmpty()) {
+    if (edge.kind() != JoinKind.INNER || large.isEmpty()) {
       return new Side(table, Long.MAX_VALUE, all, false);
     }
     long id =
@@ -123,6 +138,16 @@ final class JoinedSegments {
         id,
         all.stream().filter(split -> split.segment().leastRowId() <= id).toList(),
         all.stream().anyMatch(split -> split.segment().greatestRowId() > id));
+  }
+
+  /** A shard that a move has brought is small, but it is the largest at its own keys. */
+  private static boolean lasts(Segment segment, List<Split> all, int mostRows) {
+    return segment.ownRows() >= mostRows / LARGEST_TO_SHARD
+        && all.stream()
+            .noneMatch(
+                other ->
+                    segment.ownRows() < other.segment().ownRows() / LARGEST_TO_LARGE
+                        && other.ranges().intersects(segment.coverage()));
   }
 
   private static List<Split> nonEmpty(StoredTable table) {
@@ -135,19 +160,52 @@ final class JoinedSegments {
    * @param probed the keys at which those rows may have matches. A shape is present at the key of
    *     every point that it matches, so the chunks that stay in a move may keep their rollups
    */
-  List<Object> keyFor(KeyRanges probed) {
-    List<Object> key = new ArrayList<>(bridgeMasks);
+  Object keyFor(KeyRanges probed) {
+    List<SplitKey> splits = new ArrayList<>();
     for (SplitKey each : keys) {
       KeyRanges near = each.keys.intersection(probed);
       if (!near.isEmpty()) {
-        key.add(new SplitKey(each.edge, each.segment, near, each.greatestId, each.dead));
+        splits.add(
+            new SplitKey(each.edge, each.segment, near, each.greatestId, each.dead, each.outer));
       }
     }
-    return key;
+    return splits;
   }
 
-  /** Returns the same for all the inner shapes of a scanned segment. */
-  List<Object> keyFor(SegmentScan scan) {
+  /**
+   * Returns the same in terms of the sides' rows, whatever segments those are in. It is null if the
+   * points are too few to pay for reading the rows' ids.
+   */
+  HashCode digestFor(Segment points, KeyRanges probed) {
+    if (!task.context.takesFastPath(points.ownRows() >= sideRows)) {
+      return null;
+    }
+    DigestKey key = new DigestKey(keyFor(probed), lineages);
+    long bytes = keys.size() * (BYTES_A_SPLIT_KEY + 2L * Long.BYTES * probed.size());
+    return task.context.memory().cache().value(points, key, () -> digestAt(probed), _ -> bytes);
+  }
+
+  private HashCode digestAt(KeyRanges probed) {
+    Hasher all = Hashing.sha256().newHasher().putUnencodedChars(lineages.toString());
+    for (int edge = 0; edge < sides.size(); edge++) {
+      Side side = sides.get(edge);
+      SideDigest digest = new SideDigest();
+      for (Split split : side.splits) {
+        KeyRanges near = split.ranges().intersection(probed);
+        if (!near.isEmpty()) {
+          task.context.checkpoint();
+          BitSet leftOut =
+              edge == plan.bridge ? masks(side.table, split.segment(), region).outer : new BitSet();
+          digest.add(side.table, split, near, side.greatestId, leftOut);
+        }
+      }
+      all.putBytes(digest.finish().asBytes());
+    }
+    return all.hash();
+  }
+
+  /** Returns what the rollup of all the inner shapes of a scanned segment depends on. */
+  Object keyFor(SegmentScan scan) {
     HashCode inner = masks(scan.table, scan.segment, keysOfInner(scan)).digest;
     // Which pairs a task reports depends on its ranges, even for a shape with its home elsewhere.
     return List.of(keyFor(KeyRanges.ALL), inner, task.context.ranges(), scan.ranges);

@@ -1,5 +1,7 @@
 package org.geoquilt.join.rollup;
 
+import java.time.Duration;
+import com.google.common.base.Stopwatch;
 import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.BatchSource;
@@ -16,8 +18,23 @@ import org.geoquilt.storage.TableSegments;
  * A task as the build of a rollup sees it. It asks no other worker, so what it builds depends only
  * on the segments here. It counts nothing, since it may read rows that the query's user must not
  * learn of.
+ *
+ * <p>A build goes on for a moment after its task has been cancelled. A cold worker's tasks are late,
+ * so they lose to their hedges, and it would never get warm if each took its build with it.
  */
-record LocalContext(TaskContext task) implements TaskContext {
+final class LocalContext implements TaskContext {
+  /** Most builds take a tenth of this, and a cancelled task runs before all others. */
+  private static final Duration GRACE = Duration.ofMillis(500);
+
+  private final TaskContext task;
+
+  /** It starts when the cancellation is first noticed. */
+  private final Stopwatch sinceCancelled = Stopwatch.createUnstarted();
+
+  LocalContext(TaskContext task) {
+    this.task = task;
+  }
+
   private static SqlException refusal() {
     return new SqlException(SqlState.UNAVAILABLE, "a rollup needs the rows of another worker");
   }
@@ -74,7 +91,17 @@ record LocalContext(TaskContext task) implements TaskContext {
 
   @Override
   public void checkpoint() {
-    task.checkpoint();
+    try {
+      task.checkpoint();
+    } catch (SqlException stop) {
+      if (!sinceCancelled.isRunning()) {
+        sinceCancelled.start();
+      }
+      if (stop.state() != SqlState.QUERY_CANCELED
+          || sinceCancelled.elapsed().compareTo(GRACE) > 0) {
+        throw stop;
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -94,7 +95,7 @@ final class PivotShapes {
   }
 
   /** Returns an object that is the same for all tasks whose numbers agree. */
-  Object token() {
+  Reference<ShapeNumbers> token() {
     return numbered.all().token;
   }
 
@@ -128,7 +129,7 @@ final class PivotShapes {
         : task.segmentScans(plan.cellRows.edges().get(plan.pivot));
   }
 
-  /** Returns the numbers of some of the shapes, given their ids. */
+  /** Returns the numbers of some of the shapes, given their ids; -1 for any other id. */
   long[] numbersOf(long[] ids) {
     return numbered.all().find(ids);
   }

@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Set;
@@ -52,12 +53,13 @@ final class PlanHistory {
       PartialAggregate grouping, JoinChain chain, Segment largest, TaskContext context) {
     int geometry = chain.scan().columns().indexOf(largest.tiledColumn());
     List<Expr> liftable = liftableTerms(chain.scan(), largest);
+    DerivedDataCache cache = context.memory().cache();
     Choice best = null;
     for (var plans = RollupPlan.candidates(grouping, chain, geometry, liftable);
         plans.hasNext(); ) {
       RollupPlan plan = plans.next();
       PlanHistory history =
-          context.memory().cache().value(largest, new Key(plan.digest), PlanHistory::new, _ -> 0);
+          cache.value(largest, new Key(plan.digest), () -> begin(plan, largest, cache), _ -> 0);
       history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
       if (context.takesFastPath(history.asked > 1)
           && (best == null || history.isBetterThan(best.history))) {
@@ -68,6 +70,17 @@ final class PlanHistory {
       }
     }
     return best;
+  }
+
+  /** A plan whose rollups have files has proved itself in an earlier process. */
+  private static PlanHistory begin(RollupPlan plan, Segment largest, DerivedDataCache cache) {
+    PlanHistory history = new PlanHistory();
+    if (RollupShelf.of(largest, cache).hasFileOf(plan.digest)) {
+      history.asked = 1;
+      history.built = 1;
+      history.unspentReads = READS_A_BUILD;
+    }
+    return history;
   }
 
   /**

@@ -17,10 +17,10 @@ import org.geoquilt.storage.Segment;
  */
 final class Rollup {
   /** Stands in the cache for a rollup that would save too little. */
-  static final Rollup TOO_LARGE = new Rollup(List.of(), null, new int[0]);
+  static final Rollup TOO_LARGE = new Rollup(List.of(), null, new int[0], null);
 
   /** Stands for one whose rows have too many pairs to be built at once. */
-  static final Rollup TOO_SLOW = new Rollup(List.of(), null, new int[0]);
+  static final Rollup TOO_SLOW = new Rollup(List.of(), null, new int[0], null);
 
   /** A chunk gets a new rollup each time that it has lost so many more rows. */
   static final int DELETIONS_A_ROLLUP = 1 << 12;
@@ -34,21 +34,30 @@ final class Rollup {
   private record Correction(int[] deleted, BitSet known, Cells cells) {}
 
   /** Each shape has its cells in one of these. The first is the build's, and the others halve. */
-  private final List<Cells> layers;
+  final List<Cells> layers;
 
   /** The numbers of those shapes, also of the ones without any cell. It is never changed. */
   final BitSet known;
 
-  private final int[] deleted;
+  final int[] deleted;
+
+  /** It is null unless the rollup is one of the {@link LastingRollups}. */
+  final RollupShelf.Slot slot;
 
   /** Under a feed, tasks of two snapshots often take turns. */
   private volatile List<Correction> latest = List.of();
 
   /** The deleted rows ascend. */
-  Rollup(List<Cells> layers, BitSet known, int[] deleted) {
+  Rollup(List<Cells> layers, BitSet known, int[] deleted, RollupShelf.Slot slot) {
     this.layers = layers;
     this.known = known;
     this.deleted = deleted;
+    this.slot = slot;
+  }
+
+  /** Returns the same rollup in a slot, which its extensions will have too. */
+  Rollup in(RollupShelf.Slot given) {
+    return new Rollup(layers, known, deleted, given);
   }
 
   boolean hasCells() {
@@ -63,7 +72,7 @@ final class Rollup {
   Rollup extended(Segment segment, RowRanges near, PivotShapes pivot, CellBuilder builder) {
     BitSet added = pivot.toAddTo(known);
     if (near.isEmpty()) {
-      Rollup same = new Rollup(layers, pivot.addedTo(known), deleted);
+      Rollup same = new Rollup(layers, pivot.addedTo(known), deleted, slot);
       same.latest =
           latest.stream()
               .map(
@@ -80,7 +89,7 @@ final class Rollup {
       cells = more.removeLast().plus(cells, builder.plan);
     }
     more.add(cells);
-    return new Rollup(more, pivot.addedTo(known), deleted);
+    return new Rollup(more, pivot.addedTo(known), deleted, slot);
   }
 
   /** Returns cells that add up to the chunk's with these deleted rows, or null if it cannot. */

@@ -340,6 +340,11 @@ final class RollupPlan {
     return new JoinChain(rows.scan(), edges, rows.condition().renumber(moved), columns);
   }
 
+  /** Returns the position of the pivot's shapes among the cells' keys, or {@link #NONE}. */
+  int pivotColumn() {
+    return pivot == NONE ? NONE : dimensions.size();
+  }
+
   /** Returns the number of the cells' keys. */
   int keyCount() {
     return dimensions.size() + (pivot == NONE ? 0 : 1) + innerKeys.size();
@@ -361,7 +366,7 @@ final class RollupPlan {
 
   /**
    * Plans are compared by their bytes, since equal constants may differ in an SRID or a scale. The
-   * tables' ids and statistics are left out: a rollup's key names the segments.
+   * tables' ids and statistics are left out: a rollup's key names the rows.
    */
   private HashCode digest() {
     List<JoinEdge> edges = new ArrayList<>();

@@ -1,10 +1,9 @@
 package org.geoquilt.join.rollup;
 
+import java.util.Optional;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
-import com.google.common.hash.HashCode;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -75,7 +74,6 @@ public final class RollupReader implements AutoCloseable {
   private static final int SHAPES_A_ROW = 4;
 
   private static final int MOST_SHAPES = 1 << 22;
-  private static final long BYTES_A_CHUNK = 192;
 
   /** Runs the joins below a grouping, without rollups. */
   public interface Joiner {
@@ -84,21 +82,6 @@ public final class RollupReader implements AutoCloseable {
 
   /** Some rows that must be joined afresh, and the context that restricts their scans. */
   public record Rest(Plan rows, JoinContext task) {}
-
-  /**
-   * All that a chunk's rollup depends on, besides its segment.
-   *
-   * @param rows the bounds of the chunk's ranges of rows
-   * @param numbers stands for the {@link ShapeNumbers}
-   * @param generation grows with the number of rows that are deleted
-   */
-  private record Key(
-      HashCode plan, IntList rows, Object numbers, List<Object> joined, int generation) {}
-
-  /** Some rows of a segment, and the keys at which they may have matches. None is changed. */
-  private record Chunk(RowRanges rows, IntList bounds, KeyRanges keys) {}
-
-  private record ChunksKey(IntList bounds, int size) {}
 
   private final JoinContext task;
   private final TaskContext context;
@@ -111,6 +94,8 @@ public final class RollupReader implements AutoCloseable {
 
   /** It is null if the pivot's filter has failed, which may be for a row that no query needs. */
   private PivotShapes pivot;
+
+  private LastingRollups lasting;
 
   /** By some new shapes, the keys of the points that they may be joined to. */
   private final IdentityHashMap<BitSet, KeyRanges> reaches = new IdentityHashMap<>(2);
@@ -186,6 +171,7 @@ public final class RollupReader implements AutoCloseable {
       pivot = unlessItFails(() -> new PivotShapes(plan, shapes, largest, task));
     }
     if (pivot != null) {
+      lasting = new LastingRollups(plan, joined, pivot, context);
       scans.forEach(this::read);
     }
     isScanning = !accounts.isEmpty();
@@ -205,9 +191,7 @@ public final class RollupReader implements AutoCloseable {
   private void read(SegmentScan scan) {
     Segment segment = scan.segment;
     if (!segment.onlyPoints()) {
-      RowRanges all = new RowRanges();
-      all.add(0, segment.rows());
-      Rollup _ = read(scan, new Chunk(all, all.bounds(), KeyRanges.ALL), joined.keyFor(scan));
+      Rollup _ = read(scan, Chunk.ofShapes(segment), joined.keyFor(scan));
       return;
     }
     readChunks(scan, scan.atHomeUnfiltered(context.ranges()), chunkRows);
@@ -215,53 +199,35 @@ public final class RollupReader implements AutoCloseable {
 
   /** A chunk of points under very many shapes is read in smaller ones. */
   private void readChunks(SegmentScan scan, RowRanges all, int size) {
-    List<Chunk> parts =
-        context
-            .memory()
-            .cache()
-            .value(
-                scan.segment,
-                new ChunksKey(all.bounds(), size),
-                () -> divide(scan.segment, all, size),
-                made -> BYTES_A_CHUNK * made.size() + 4L * Integer.BYTES * all.bounds().size());
-    for (Chunk chunk : parts) {
-      Rollup rollup = read(scan, chunk, joined.keyFor(chunk.keys));
+    for (Chunk chunk : Chunk.ofPoints(scan.segment, all, size, context.memory().cache())) {
+      Rollup rollup = read(scan, chunk, joined.keyFor(chunk.keys()));
       if (Rollup.TOO_SLOW.equals(rollup) && size == chunkRows) {
-        readChunks(scan, chunk.rows, size / PIECES_A_CHUNK);
+        readChunks(scan, chunk.rows(), size / PIECES_A_CHUNK);
       }
     }
   }
 
-  private static List<Chunk> divide(Segment segment, RowRanges all, int size) {
-    List<Chunk> parts = new ArrayList<>();
-    BitSet some = all.groups(size);
-    for (int chunk = some.nextSetBit(0); chunk >= 0; chunk = some.nextSetBit(chunk + 1)) {
-      BitSet only = new BitSet();
-      only.set(chunk);
-      RowRanges rows = all.within(only, size);
-      KeyRanges keys =
-          KeyRanges.of(segment.homeKey(rows.first()), segment.homeKey(rows.end() - 1) + 1);
-      parts.add(new Chunk(rows, rows.bounds(), keys));
-    }
-    return parts;
-  }
-
   /** Returns what the cache has for the rows, which may be null. */
-  private Rollup read(SegmentScan scan, Chunk chunk, List<Object> joinedKey) {
+  private Rollup read(SegmentScan scan, Chunk chunk, Object joinedKey) {
     Segment segment = scan.segment;
-    RowRanges rows = chunk.rows;
+    RowRanges rows = chunk.rows();
     if (scan.trulyDeleted.countIn(rows.first(), rows.end()) > (rows.end() - rows.first()) / 2) {
       return null;
     }
     int[] deleted = scan.trulyDeleted.among(rows);
-    Key key =
-        new Key(
+    RollupKey key =
+        new RollupKey(
             plan.digest,
-            chunk.bounds,
+            chunk.bounds(),
             pivot.token(),
             joinedKey,
             deleted.length / Rollup.DELETIONS_A_ROLLUP);
     Amortized<Rollup> account = new Amortized<>(context, segment, key, Rollup.class);
+    if (account.get() == null) {
+      // A build outlasts a cancellation, so none may begin after one.
+      context.checkpoint();
+      lasting.recover(account, segment, chunk, key);
+    }
     if (account.get() == null) {
       int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
       int search = Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
@@ -270,7 +236,9 @@ public final class RollupReader implements AutoCloseable {
       int price = paysByRows ? search : PASSES_A_BUILD * pass;
       int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
       if (mayBuild()) {
-        account.pay(work, price, () -> build(segment, rows, deleted), Rollup::heapBytes);
+        Supplier<Rollup> build =
+            () -> lasting.shelve(build(segment, rows, deleted), segment, chunk, key);
+        account.pay(work, price, build, Rollup::heapBytes);
       } else {
         account.charge(work);
       }
@@ -284,10 +252,12 @@ public final class RollupReader implements AutoCloseable {
       List<KeptTotals.Selection> selected =
           cells == null ? null : unlessItFails(() -> select(cells));
       if (cells == null) {
+        Optional.ofNullable(rollup.slot).ifPresent(RollupShelf.Slot::clear);
         account.discard();
       } else if (selected != null) {
         chunks.add(selected);
         history.noteRead();
+        lasting.noteUse(account, segment, chunk, key);
         keptRows.computeIfAbsent(segment, _ -> new RowRanges()).addAll(rows);
       }
     }
@@ -318,10 +288,10 @@ public final class RollupReader implements AutoCloseable {
 
   private RowRanges rowsNear(BitSet shapes, SegmentScan scan, Chunk chunk) {
     if (!scan.segment.onlyPoints()) {
-      return chunk.rows;
+      return chunk.rows();
     }
     KeyRanges reach = reaches.computeIfAbsent(shapes, _ -> joined.reachOf(shapes, pivot));
-    return chunk.rows.intersection(RowRanges.atHome(scan.segment, reach.intersection(chunk.keys)));
+    return chunk.rows().intersection(RowRanges.atHome(scan.segment, reach.intersection(chunk.keys())));
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */
@@ -329,7 +299,6 @@ public final class RollupReader implements AutoCloseable {
     builtRows += rows.rows();
     Rollup built = unlessItFails(() -> builder.get().rollup(segment, rows, deleted));
     history.noteBuild(built);
-
     return built;
   }
 

@@ -1,5 +1,8 @@
 package org.geoquilt.join.rollup;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.WeakReference;
+import java.lang.ref.Reference;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +20,7 @@ final class ShapeNumbers {
   /** Numbers are never taken back, so they begin anew when they have doubled, and so many more. */
   private static final int SPARE_NUMBERS = 1 << 12;
 
-  private static final int BYTES_A_NUMBER = 32;
+  private static final int BYTES_A_NUMBER = 40;
 
   /**
    * The numbers of some segments' rows.
@@ -33,13 +36,15 @@ final class ShapeNumbers {
   private record OfSegment(Object token) {}
 
   /** Stands for this in keys, which would otherwise keep it on the heap uncounted. */
-  final Object token = new Object();
+  final Reference<ShapeNumbers> token = new WeakReference<>(this);
 
   private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
+  private final LongArrayList idsByNumber = new LongArrayList();
   private final long mostNumbers;
 
   private ShapeNumbers(long rows) {
     mostNumbers = 2 * rows + SPARE_NUMBERS;
+    numbers.defaultReturnValue(-1);
   }
 
   /**
@@ -73,9 +78,13 @@ final class ShapeNumbers {
     return new Numbered(all, bySegment, bound);
   }
 
-  /** Returns the numbers of ids that have one. */
+  /** Returns the numbers of some ids, with -1 for one that has none. */
   synchronized long[] find(long[] ids) {
     return Arrays.stream(ids).map(numbers::get).toArray();
+  }
+
+  synchronized long[] idsOf(long[] some) {
+    return Arrays.stream(some).map(number -> idsByNumber.getLong((int) number)).toArray();
   }
 
   private synchronized int size() {
@@ -91,6 +100,9 @@ final class ShapeNumbers {
     synchronized (this) {
       for (int row = 0; row < ids.length; row++) {
         own[row] = numbers.computeIfAbsent(ids[row], (long _) -> numbers.size());
+        if (own[row] == idsByNumber.size()) {
+          idsByNumber.add(ids[row]);
+        }
       }
     }
     return own;

@@ -1,5 +1,6 @@
 package org.geoquilt.optimizer.distribution;
 
+import org.geoquilt.storage.format.SegmentFile;
 import com.google.common.io.Closer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,6 +115,26 @@ public final class ScatteredCluster {
   public void rearrangeOne(List<RandomTable> tables) {
     int number = random.nextInt(workers.size());
     workers.set(number, worker(workers.get(number).held, tables));
+  }
+
+  /** Returns the segments of rows that the workers have of their own. */
+  public List<SegmentFile> segments() {
+    return workers.stream()
+        .flatMap(worker -> worker.tables.values().stream())
+        .flatMap(table -> table.rows().stream())
+        .map(split -> (SegmentFile) split.segment())
+        .distinct()
+        .toList();
+  }
+
+  /** The same as {@link #rearrangeOne}, but the segments of the first table stay. */
+  public void rearrangeSides(List<RandomTable> tables) {
+    workers.replaceAll(
+        old -> {
+          Worker next = worker(old.held, tables);
+          next.tables.put(tables.getFirst().id, old.tables.get(tables.getFirst().id));
+          return next;
+        });
   }
 
   private TableSegments committed(TableSegments all) {

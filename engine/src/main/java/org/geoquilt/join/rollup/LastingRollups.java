@@ -1,0 +1,84 @@
+package org.geoquilt.join.rollup;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import org.geoquilt.join.rollup.RollupShelf.Slot;
+import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.scan.Amortized;
+import org.geoquilt.storage.Segment;
+
+/**
+ * Finds the rollups that the cache lacks under their keys. A key names the sides' segments, which
+ * is quick. A <em>name</em> stands for their {@linkplain SideDigest rows}, and so is the same after
+ * a merge, a move or a restart. For one task. See journal/lasting-rollups.md.
+ */
+record LastingRollups(
+    RollupPlan plan, JoinedSegments joined, PivotShapes pivot, TaskContext context) {
+
+  /** Gives an empty account the rollup of the same rows, if there is one in the cache or a file. */
+  void recover(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
+    String name = nameOf(segment, chunk, key);
+    Slot slot = name == null ? null : RollupShelf.of(segment, cache()).slots.get(name);
+    if (slot == null) {
+      return;
+    }
+    Rollup kept = slot.latest.get();
+    RollupKey former = slot.key;
+    if (kept != null && former.numbers().equals(key.numbers())) {
+      slot.key = key;
+      cache().remove(segment, former);
+      account.replace(kept, kept.heapBytes());
+    } else if (slot.file != null) {
+      // Reading a file costs less than one scan, so it has no price.
+      account.pay(0, 0, () -> shelve(read(slot), segment, chunk, key), Rollup::heapBytes);
+    }
+  }
+
+  private Rollup read(Slot slot) {
+    RollupShelf.File file = slot.file;
+    byte[] bytes = file == null ? null : file.read();
+    if (bytes == null) {
+      slot.file = null;
+      return null;
+    }
+    return RollupFormat.decode(bytes, plan, pivot);
+  }
+
+  /** Returns a new rollup, or null, with a slot under its name if it has a name. */
+  Rollup shelve(Rollup rollup, Segment segment, Chunk chunk, RollupKey key) {
+    String name = rollup == null || !rollup.hasCells() ? null : nameOf(segment, chunk, key);
+    if (name == null) {
+      return rollup;
+    }
+    Slot slot = new Slot(key, joined.lineages, plan.pivotColumn());
+    Rollup shelved = rollup.in(slot);
+    RollupShelf.of(segment, cache()).put(name, slot, shelved);
+    return shelved;
+  }
+
+  /** Notes that the task has read the account's rollup. */
+  void noteUse(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
+    Rollup rollup = account.get();
+    if (rollup.slot != null && rollup.slot.lineages.equals(joined.lineages)) {
+      rollup.slot.noteUse(rollup);
+    } else if (rollup.slot != null) {
+      // A bulk load has handed its segments to other tables, which changes the name.
+      account.replace(shelve(rollup.in(null), segment, chunk, key), rollup.heapBytes());
+    }
+  }
+
+  /** Returns null if the rollup is of shapes, or is too small to be worth a name. */
+  private String nameOf(Segment segment, Chunk chunk, RollupKey key) {
+    HashCode sides = segment.onlyPoints() ? joined.digestFor(segment, chunk.keys()) : null;
+    return sides == null
+        ? null
+        : plan.digest
+            + "-"
+            + Hashing.sha256().hashUnencodedChars(sides + " " + key.generation() + key.rows());
+  }
+
+  private DerivedDataCache cache() {
+    return context.memory().cache();
+  }
+}
