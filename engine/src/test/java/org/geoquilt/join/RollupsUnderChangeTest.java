@@ -1,18 +1,13 @@
 package org.geoquilt.join;
 
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.disk.CacheFiles;
-import org.geoquilt.operator.memory.DerivedDataCache;
-import org.geoquilt.join.rollup.StoredRollups;
-import org.junit.jupiter.api.io.TempDir;
-import java.time.Duration;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.TestSize.briefOrFull;
 import static org.geoquilt.expression.Expressions.call;
 import static org.geoquilt.join.RandomTable.GEOMETRY;
 import static org.geoquilt.join.RandomTable.N;
 
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,6 +19,8 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.geometry.AwkwardShapes;
+import org.geoquilt.join.rollup.StoredRollups;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
 import org.geoquilt.optimizer.distribution.ScatteredCluster.FastPaths;
@@ -37,8 +34,11 @@ import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Scan;
+import org.geoquilt.storage.disk.CacheFiles;
+import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.tiling.Layout;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
 

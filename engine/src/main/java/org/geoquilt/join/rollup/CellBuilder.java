@@ -1,6 +1,5 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.runtime.Checkpoint;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,7 +8,6 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
 import org.geoquilt.data.vector.BatchSource;
 import org.geoquilt.data.vector.HeapSize;
-import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.join.JoinContext;
 import org.geoquilt.operator.aggregate.PartialAggregation;
@@ -18,6 +16,7 @@ import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.PlanBuilder;
+import org.geoquilt.runtime.Checkpoint;
 import org.geoquilt.scan.RowRanges;
 import org.geoquilt.scan.SegmentScan;
 import org.geoquilt.storage.Segment;

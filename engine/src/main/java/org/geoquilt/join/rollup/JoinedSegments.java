@@ -1,7 +1,7 @@
 package org.geoquilt.join.rollup;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -123,7 +123,8 @@ final class JoinedSegments {
     List<Split> own = nonEmpty(task.table(table.id));
     int most = own.stream().mapToInt(split -> split.segment().ownRows()).max().orElse(0);
     if (isBridge) {
-      List<Split> lasting = own.stream().filter(split -> lasts(split.segment(), own, most)).toList();
+      List<Split> lasting =
+          own.stream().filter(split -> lasts(split.segment(), own, most)).toList();
       return new Side(table, Long.MAX_VALUE, lasting, lasting.size() < all.size());
     }
     List<Split> large =

@@ -1,7 +1,7 @@
 package org.geoquilt.join.rollup;
 
-import java.time.Duration;
 import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.geoquilt.data.vector.BatchSource;
@@ -19,8 +19,8 @@ import org.geoquilt.storage.TableSegments;
  * on the segments here. It counts nothing, since it may read rows that the query's user must not
  * learn of.
  *
- * <p>A build goes on for a moment after its task has been cancelled. A cold worker's tasks are late,
- * so they lose to their hedges, and it would never get warm if each took its build with it.
+ * <p>A build goes on for a moment after its task has been cancelled. A cold worker's tasks are
+ * late, so they lose to their hedges, and it would never get warm if each took its build with it.
  */
 final class LocalContext implements TaskContext {
   /** Most builds take a tenth of this, and a cancelled task runs before all others. */

@@ -1,6 +1,5 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.ir.Expr;
 import org.geoquilt.join.star.PackedTuples;
 import org.geoquilt.operator.TaskContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.Leakproof;
 import org.geoquilt.plan.PartialAggregate;
 import org.geoquilt.plan.PlanBuilder;

@@ -1,6 +1,5 @@
 package org.geoquilt.join.rollup;
 
-import java.util.Optional;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -291,7 +291,9 @@ public final class RollupReader implements AutoCloseable {
       return chunk.rows();
     }
     KeyRanges reach = reaches.computeIfAbsent(shapes, _ -> joined.reachOf(shapes, pivot));
-    return chunk.rows().intersection(RowRanges.atHome(scan.segment, reach.intersection(chunk.keys())));
+    return chunk
+        .rows()
+        .intersection(RowRanges.atHome(scan.segment, reach.intersection(chunk.keys())));
   }
 
   /** Returns null after a failure, which may be for a row that no query needs. */

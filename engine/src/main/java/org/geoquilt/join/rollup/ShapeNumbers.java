@@ -1,9 +1,9 @@
 package org.geoquilt.join.rollup;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.lang.ref.WeakReference;
-import java.lang.ref.Reference;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,5 @@
 package org.geoquilt.optimizer.distribution;
 
-import org.geoquilt.storage.format.SegmentFile;
 import com.google.common.io.Closer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +41,7 @@ import org.geoquilt.plan.ReferencedTables;
 import org.geoquilt.storage.TableSegments;
 import org.geoquilt.storage.TableSegments.Split;
 import org.geoquilt.storage.disk.Volume;
+import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.write.TestSegments;
 
 /**

@@ -24,6 +24,7 @@ import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.join.index.StoredIndexes;
+import org.geoquilt.join.rollup.StoredRollups;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcClient;
@@ -106,6 +107,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final Guesses guesses;
   private final BackgroundWarmUp unawaited;
   private final StoredIndexes indexes;
+  private final StoredRollups rollups;
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
   private final AtomicLong guessedBytes = new AtomicLong();
@@ -134,6 +136,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     unawaited = new BackgroundWarmUp(tasks, store, rims, guesses, latest, this::ownKeys);
     indexes =
         new StoredIndexes(new CacheFiles(home.resolve("indexes"), BuildFingerprint.get()), memory);
+    rollups =
+        new StoredRollups(
+            new CacheFiles(home.resolve("rollups"), BuildFingerprint.get()), memory.cache());
     store.afterMerging(prebuilder::afterMerging);
   }
 
@@ -177,13 +182,14 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return rims.version();
   }
 
-  /** To be called now and then: writes the indexes that have grown, and deletes obsolete ones. */
+  /** To be called now and then: writes indexes and rollups, and deletes obsolete ones. */
   public void saveIndexes() {
     try (SegmentRefs refs = store.newRefs()) {
       List<SegmentFile> segments = refs.all();
       // A store that has been closed lists no segments, though they are still on the disk.
       if (!closed) {
         indexes.save(segments);
+        rollups.save(segments, !isNew());
       }
     }
   }
@@ -227,6 +233,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private void loadIndexes(Runnable checkpoint) {
     long began = System.nanoTime();
     try (SegmentRefs refs = store.newRefs()) {
+      rollups.load(refs.all());
       int blocks = indexes.load(refs.all(), checkpoint);
       LOG.info("read {} blocks of join indexes in {} ms", blocks, millisSince(began));
     }
