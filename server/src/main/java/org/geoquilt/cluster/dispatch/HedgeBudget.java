@@ -55,6 +55,11 @@ public final class HedgeBudget {
     return savedTasks < TASKS_PER_HEDGE;
   }
 
+  /** Whether half of the savings are left, which are kept for workers that stall. */
+  synchronized boolean hasSurplus() {
+    return savedTasks > MOST_SAVED * TASKS_PER_HEDGE / 2;
+  }
+
   /** Pays for so many hedges, if it can. */
   synchronized boolean tryTake(int hedges) {
     boolean affordable = savedTasks >= hedges * TASKS_PER_HEDGE;

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.geoquilt.cluster.health.ClusterHealth;
@@ -90,22 +91,34 @@ final class Hedger {
   void hedgeStragglers() {
     leftWithHungReplica = false;
     ClusterHealth health = peers.health();
-    long lateAfter =
-        routing.choosesFreely() && !budget.isSpent()
-            ? HedgingPolicy.lateAfterNanos(
-                Math.max(budget.usualNanos(narrow), slowestAcceptedNanos))
-            : Long.MAX_VALUE;
+    ToLongFunction<TaskAttempt> lateAfter = lateAfter();
     // After a hedge, a worker may have several of the attempts.
     boolean doubtful = HedgingPolicy.areLastFew(hasHedged ? 1 : running.size(), completed);
     for (TaskAttempt attempt : running) {
       if (attempt.quietNanos() > UNREMARKABLE_NANOS) {
         peers.watch(attempt.worker);
       }
-      doubtful |= !health.isHealthy(attempt.worker) || attempt.elapsedNanos() > lateAfter;
+      doubtful |= !health.isHealthy(attempt.worker) || attempt.elapsedNanos() > lateAfter.applyAsLong(attempt);
     }
     if (doubtful) {
       judge(health, lateAfter);
     }
+  }
+
+  /** Returns the age at which each running attempt is late. */
+  private ToLongFunction<TaskAttempt> lateAfter() {
+    if (!routing.choosesFreely() || budget.isSpent()) {
+      return _ -> Long.MAX_VALUE;
+    }
+    long usual = budget.usualNanos(narrow);
+    long late = HedgingPolicy.lateAfterNanos(Math.max(usual, slowestAcceptedNanos));
+    if (!HedgingPolicy.areStragglers(running.size(), completed) || !budget.hasSurplus()) {
+      return _ -> late;
+    }
+    return attempt ->
+        attempt.estimate().isMeasured()
+            ? Math.min(late, HedgingPolicy.stragglesAfterNanos(usual, attempt.estimate().millis()))
+            : late;
   }
 
   /** Whether the last search found an attempt that hangs, and no other replica to take its keys. */
@@ -150,7 +163,7 @@ final class Hedger {
     return false;
   }
 
-  private void judge(ClusterHealth health, long lateAfter) {
+  private void judge(ClusterHealth health, ToLongFunction<TaskAttempt> lateAfter) {
     if ((readsMemo || routing.sharesEvenly())
         && running.stream()
             .noneMatch(each -> HedgingPolicy.isLost(health, each.worker, silentNanos(each)))) {
@@ -176,9 +189,9 @@ final class Hedger {
   }
 
   /** A task that reports is at work, and as large elsewhere, unless its worker is slow or cold. */
-  private static Predicate<TaskAttempt> isLate(HedgingPolicy policy, long limit) {
+  private static Predicate<TaskAttempt> isLate(HedgingPolicy policy, ToLongFunction<TaskAttempt> limit) {
     return each ->
-        each.elapsedNanos() > limit
+        each.elapsedNanos() > limit.applyAsLong(each)
             && (!each.hasReported()
                 || (!each.streams() && !policy.health().isHealthy(each.worker)));
   }

@@ -23,8 +23,14 @@ record HedgingPolicy(
   /** The last few workers are at most one for so many attempts that have completed. */
   private static final int FEW = 16;
 
+  /** So many attempts, and three for each that still runs, show that a plan is not simply dear. */
+  private static final int MANY = 8;
+
+  private static final int COMPLETED_PER_STRAGGLER = 3;
+
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long LATE_GRACE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long STRAGGLER_GRACE_NANOS = Duration.ofMillis(25).toNanos();
   private static final long BEHIND_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LAST_RESORT_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -54,6 +60,19 @@ record HedgingPolicy(
   /** When an attempt is late, given the time within which most tasks of its kind complete. */
   static long lateAfterNanos(long usualNanos) {
     return usualNanos + Math.max(LATE_GRACE_NANOS, usualNanos / 2);
+  }
+
+  /** Whether the attempts that still run are the tail of a query with many. */
+  static boolean areStragglers(int running, int completed) {
+    return completed >= MANY && running * COMPLETED_PER_STRAGGLER <= completed;
+  }
+
+  /**
+   * When one of those is late, if its cost is known. Among dozens of workers some one is nearly
+   * always in a pause or a burst, and every wide query would wait for it.
+   */
+  static long stragglesAfterNanos(long usualNanos, double expectedMillis) {
+    return usualNanos + STRAGGLER_GRACE_NANOS + (long) (2e6 * expectedMillis);
   }
 
   /** Whether even a replica that is not usable, as one with a full disk, had better be asked. */
