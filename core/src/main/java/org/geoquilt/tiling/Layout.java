@@ -3,13 +3,17 @@ package org.geoquilt.tiling;
 import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.Grid;
@@ -30,6 +34,8 @@ public final class Layout {
   private final Supplier<ReplicaSetIndex> index =
       Suppliers.memoize(() -> new ReplicaSetIndex(this));
   private final Supplier<List<Shard>> shards = Suppliers.memoize(this::findShards);
+  private final Supplier<List<ReadCopy>> readCopies = Suppliers.memoize(this::findReadCopies);
+  private final Supplier<Map<String, KeyRanges>> holdings = Suppliers.memoize(this::findHoldings);
 
   public Layout(List<Tile> tiles) {
     this.tiles = List.copyOf(tiles);
@@ -90,6 +96,68 @@ public final class Layout {
                     members.stream().mapToDouble(Tile::weight).sum(),
                     key.replicas)));
     return List.copyOf(found);
+  }
+
+  /** The tiles that have readers, as one copy for each set of holders. They are found once. */
+  public List<ReadCopy> readCopies() {
+    return readCopies.get();
+  }
+
+  private List<ReadCopy> findReadCopies() {
+    record Holders(List<String> replicas, List<String> readers) {}
+    Map<Holders, List<Cell>> grouped = new LinkedHashMap<>();
+    for (Tile tile : tiles) {
+      if (!tile.readers().isEmpty()) {
+        grouped
+            .computeIfAbsent(new Holders(tile.replicas(), tile.readers()), _ -> new ArrayList<>())
+            .add(tile.cell());
+      }
+    }
+    List<ReadCopy> found = new ArrayList<>();
+    grouped.forEach(
+        (holders, cells) ->
+            found.add(new ReadCopy(holders.replicas, holders.readers, KeyRanges.of(cells))));
+    return List.copyOf(found);
+  }
+
+  /** Returns this layout with one more reader of the tiles that lie within some keys. */
+  public Layout withReader(String worker, KeyRanges keys) {
+    return withReaders(
+        tile ->
+            keys.contains(tile.cell())
+                ? Stream.concat(tile.readers().stream(), Stream.of(worker)).toList()
+                : tile.readers());
+  }
+
+  /** Returns this layout with only those readers of each tile that pass a test. */
+  public Layout keepingReaders(BiPredicate<Tile, String> test) {
+    return withReaders(
+        tile -> tile.readers().stream().filter(reader -> test.test(tile, reader)).toList());
+  }
+
+  /**
+   * Returns this layout with the readers of an earlier one, at the tiles that keep all but one of
+   * their replicas. So a drain or a repair does not bring a region's heat back. A worker that is no
+   * longer a replica of any tile reads none.
+   */
+  public Layout withReadersOf(Layout earlier) {
+    Set<String> staying = index.get().rangesByWorker().keySet();
+    return withReaders(
+        tile -> {
+          int position = earlier.indexOf(tile.cell().firstKey());
+          Tile old = earlier.tiles.get(position);
+          boolean stays =
+              !old.readers().isEmpty()
+                  && old.replicas().stream().filter(tile.replicas()::contains).count()
+                      >= old.replicas().size() - 1
+                  && earlier.touching(KeyRanges.of(tile.cell())).stream()
+                      .allMatch(each -> each.readers().equals(old.readers()));
+          return stays ? old.readers().stream().filter(staying::contains).toList() : List.of();
+        });
+  }
+
+  private Layout withReaders(Function<Tile, List<String>> readers) {
+    return new Layout(tiles.stream().map(tile -> tile.withReaders(readers.apply(tile))).toList());
   }
 
   /** The position of the tile that holds the key. */
@@ -157,9 +225,17 @@ public final class Layout {
     return tiles.stream().map(Tile::cell).toList();
   }
 
-  /** For each worker, by name, the keys of which it has any replica. */
+  /** For each worker, by name, the keys of which it is a replica or a reader. */
   public Map<String, KeyRanges> rangesByWorker() {
-    return index.get().rangesByWorker();
+    return holdings.get();
+  }
+
+  private Map<String, KeyRanges> findHoldings() {
+    Map<String, KeyRanges> held = new LinkedHashMap<>(index.get().rangesByWorker());
+    for (ReadCopy copy : readCopies()) {
+      copy.readers().forEach(reader -> held.merge(reader, copy.keys(), KeyRanges::union));
+    }
+    return Collections.unmodifiableMap(held);
   }
 
   /** The same tiles on the same workers, as dear as before, with the rows of a sample. */
@@ -168,7 +244,7 @@ public final class Layout {
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
       double weight = weights[weighed.size()] * tile.dearness();
-      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas()));
+      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas(), tile.readers()));
     }
     return new Layout(weighed);
   }

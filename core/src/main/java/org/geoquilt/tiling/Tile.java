@@ -1,6 +1,7 @@
 package org.geoquilt.tiling;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.geoquilt.geometry.Cell;
 
 /**
@@ -10,10 +11,21 @@ import org.geoquilt.geometry.Cell;
  * @param dearness that work over the weight of its rows alone; above 0
  * @param shard the id of the {@link Shard} with which it moves
  * @param replicas workers' names. Any of them may read the tile
+ * @param readers the workers that have a {@link ReadCopy} of it. A replica is left out of them
  */
-public record Tile(Cell cell, double weight, double dearness, int shard, List<String> replicas) {
+public record Tile(
+    Cell cell, double weight, double dearness, int shard, List<String> replicas, List<String> readers) {
   public Tile {
     replicas = List.copyOf(replicas);
+    readers =
+        readers.isEmpty()
+            ? List.of()
+            : readers.stream().filter(Predicate.not(replicas::contains)).distinct().toList();
+  }
+
+  /** A tile without readers. */
+  public Tile(Cell cell, double weight, double dearness, int shard, List<String> replicas) {
+    this(cell, weight, dearness, shard, replicas, List.of());
   }
 
   /** A tile that is in no shard. */
@@ -32,14 +44,18 @@ public record Tile(Cell cell, double weight, double dearness, int shard, List<St
   }
 
   public Tile withReplicas(List<String> others) {
-    return new Tile(cell, weight, dearness, shard, others);
+    return new Tile(cell, weight, dearness, shard, others, readers);
+  }
+
+  public Tile withReaders(List<String> others) {
+    return new Tile(cell, weight, dearness, shard, replicas, others);
   }
 
   public Tile withShard(int other) {
-    return new Tile(cell, weight, dearness, other, replicas);
+    return new Tile(cell, weight, dearness, other, replicas, readers);
   }
 
   public Tile withDearness(double other) {
-    return new Tile(cell, rowWeight() * other, other, shard, replicas);
+    return new Tile(cell, rowWeight() * other, other, shard, replicas, readers);
   }
 }

@@ -1,5 +1,6 @@
 package org.geoquilt.tiling.placement;
 
+import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,7 +124,8 @@ public final class MeasuredWork {
   /** Returns the work of each tile. One without rows has none, since moving it would move none. */
   double[] byTile(Layout layout) {
     double[] work = new double[layout.tiles().size()];
-    layout.rangesByWorker().forEach((name, keys) -> add(profiles.get(name), keys, layout, work));
+    Maps.filterKeys(layout.rangesByWorker(), profiles::containsKey)
+        .forEach((name, keys) -> add(profiles.get(name), keys, layout, work));
     return work;
   }
 

@@ -24,7 +24,7 @@ import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
  */
 final class MirrorAssignment {
   /** One more task costs its worker about this much, with the efficiency that a piece loses. */
-  private static final double TASK_MILLIS = 2;
+  static final double TASK_MILLIS = 2;
 
   /** A gateway needs this long for the further tasks of a cut, so no query ends sooner by cuts. */
   private static final double GATEWAY_MILLIS_FOR_A_CUT = 0.15;

@@ -1,6 +1,7 @@
 package org.geoquilt.tiling.placement;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,10 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReadCopy;
 import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.sampling.Sample;
 import org.geoquilt.tiling.sampling.WorkProfile;
@@ -41,7 +45,7 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
   public Map<String, Double> loads(Layout layout) {
     Map<String, Double> cpu = new HashMap<>();
     layout.workers().forEach(worker -> cpu.put(worker, 0.0));
-    List<ReplicaSet> sets = layout.replicaSets();
+    List<ReplicaSet> sets = holderSets(layout);
     double[] work = sets.stream().mapToDouble(set -> within(set).weight()).toArray();
     for (int query = 0; query < QUERIES; query++) {
       for (int set = 0; set < work.length; set++) {
@@ -55,6 +59,17 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
     double mean = cpu.values().stream().mapToDouble(Double::doubleValue).average().orElseThrow();
     cpu.replaceAll((_, used) -> used / mean);
     return cpu;
+  }
+
+  private static List<ReplicaSet> holderSets(Layout layout) {
+    KeyRanges unshared = KeyRanges.ALL;
+    List<ReplicaSet> shared = new ArrayList<>();
+    for (ReadCopy copy : layout.readCopies()) {
+      List<String> holders = Stream.concat(copy.readers().stream(), copy.replicas().stream()).toList();
+      shared.add(new ReplicaSet(holders, copy.keys(), 0));
+      unshared = unshared.minus(copy.keys());
+    }
+    return Stream.concat(shared.stream(), layout.replicaSets(unshared).stream()).toList();
   }
 
   /** Returns the busiest worker's CPU time over the mean. */
@@ -87,6 +102,13 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
       double utilisation,
       ToDoubleFunction<String> stretch,
       Predicate<String> isHot) {
+    return new MeasuredWork(
+        profiles(layout, random, utilisation, stretch), Sets.filter(layout.workers(), isHot::test));
+  }
+
+  /** Returns the reports themselves. */
+  public Map<String, WorkProfile> profiles(
+      Layout layout, SplittableRandom random, double utilisation, ToDoubleFunction<String> stretch) {
     Map<String, WorkProfile> profiles = new HashMap<>();
     Map<String, Double> loads = loads(layout);
     layout
@@ -109,7 +131,7 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
                       1,
                       calibration));
             });
-    return new MeasuredWork(profiles, Sets.filter(layout.workers(), isHot::test));
+    return profiles;
   }
 
   private Sample within(ReplicaSet set) {

@@ -50,7 +50,7 @@ final class Balancer {
 
   private static final Duration SLIGHT_PAUSE = Duration.ofMinutes(1);
 
-  /** The catalog's note that is 0 while an administrator forbids moves by measured work. */
+  /** The catalog's note that is 0 while an administrator forbids moves and copies by measured work. */
   static final String FOLLOWS_WORK = "follow-work";
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -173,8 +173,7 @@ final class Balancer {
     if (!eligible.whole()
         || !inStep(current, eligible)
         || hotRegions.due(current).isEmpty()
-        || weights.anyAnnounced()
-        || LayoutReservation.active(catalog).isPresent()) {
+        || !isCalm()) {
       return;
     }
     Layout target = current;
@@ -182,7 +181,7 @@ final class Balancer {
       Sample rows = weigh(snapshot);
       int leastTiles = minTiles.getAsInt();
       if (LayoutDrift.of(current, rows, eligible.hosts(), leastTiles) != LayoutDrift.PLACEMENT) {
-        target = Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles);
+        target = Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles).withReadersOf(current);
       }
     } finally {
       hotRegions.begin(current, target);
@@ -192,6 +191,11 @@ final class Balancer {
     } finally {
       hotRegions.end();
     }
+  }
+
+  /** Whether no load has announced rows that may change the layout. */
+  boolean isCalm() {
+    return !weights.anyAnnounced() && LayoutReservation.active(catalog).isEmpty();
   }
 
   private void moveByWork(Layout current, Layout target, CopyRate rate) {
@@ -289,7 +293,7 @@ final class Balancer {
   private boolean place(
       Layout current, Sample stored, Sample incoming, EligibleWorkers eligible, CopyRate rate) {
     Layout target =
-        Placement.plan(current, stored, incoming, eligible.hosts(), minTiles.getAsInt());
+        Placement.plan(current, stored, incoming, eligible.hosts(), minTiles.getAsInt()).withReadersOf(current);
     long started = nanos.getAsLong();
     boolean done = target.equals(current) || mover.move(target, rate);
     LOG.info(

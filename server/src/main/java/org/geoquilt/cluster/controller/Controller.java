@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.geoquilt.cluster.health.WorkReport;
 import org.geoquilt.cluster.replication.RemoteReplicas;
 import org.geoquilt.cluster.replication.StaggeredMerges;
@@ -31,6 +33,7 @@ import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
 import org.geoquilt.rpc.RpcServer;
 import org.geoquilt.runtime.FailStop;
+import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.sampling.Sample;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +95,7 @@ public final class Controller implements AutoCloseable {
   private final BiFunction<String, WeightSurvey.Request, Sample> surveys;
   private final ControlSettings settings;
   private final HotRegions hotRegions = new HotRegions(System::nanoTime);
+  private final ReadCopyDemand readCopyDemand = new ReadCopyDemand(System::nanoTime);
   private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MOST_REQUESTS);
   private final Cache<Ticket, CompletableFuture<Progress>> rebalances =
       CacheBuilder.newBuilder().maximumSize(MOST_REQUESTS).build();
@@ -160,20 +164,25 @@ public final class Controller implements AutoCloseable {
         catalog.members().workers().stream().filter(fanOut::isPresent).map(Member::name).toList();
     // A report is cheap, and an overload must be noticed soon.
     if (interval.isDue(workers.size() / 4)) {
-      WorkReport.Request request =
-          new WorkReport.Request(hotRegions.wantsTraces() && Balancer.followsWork(catalog));
+      Set<String> traced =
+          workers.stream()
+              .filter(hotRegions.wantsTraces() ? _ -> true : readCopyDemand::wantsTraces)
+              .collect(Collectors.toSet());
+      boolean traces = !traced.isEmpty() && Balancer.followsWork(catalog);
       Map<String, Boolean> merging =
           fanOut.each(
               hotRegions.saturatedWorkers(),
               WorkerFanOut.ANSWER_LIMIT,
               worker -> StaggeredMerges.isMerging(routes, worker));
       hotRegions.noteMerging(Maps.filterValues(merging, Boolean::booleanValue).keySet());
-      hotRegions.hear(
-          catalog.layout(),
+      Layout layout = catalog.layout();
+      Map<String, WorkReport> reports =
           fanOut.each(
               workers,
               WorkerFanOut.ANSWER_LIMIT,
-              worker -> routes.call(worker, WorkReport.ASK, request, WorkerFanOut.ANSWER_LIMIT)));
+              worker -> routes.call(worker, WorkReport.ASK, new WorkReport.Request(traces && traced.contains(worker)), WorkerFanOut.ANSWER_LIMIT));
+      hotRegions.hear(layout, reports);
+      readCopyDemand.hear(layout, reports);
     }
   }
 
@@ -277,6 +286,7 @@ public final class Controller implements AutoCloseable {
               System::nanoTime);
       while (!closed && term.isHeld()) {
         attempt(reconciler::step);
+        attempt(() -> reconciler.follow(readCopyDemand));
         attempt(() -> reconciler.follow(hotRegions));
         if (candidacy.resigns(catalog.members().all(), fanOut::isPresent)) {
           LOG.warn("{} resigns as the controller, since it cannot reach the workers", name);

@@ -48,13 +48,16 @@ final class Cutover {
         false);
   }
 
-  /** The target's tiles wherever a current one is on one of these workers, and no other change. */
+  /**
+   * The target's tiles wherever a current one has a replica on one of these workers. Their
+   * read-only copies go too, and nothing else changes.
+   */
   static Layout without(Set<String> workers, Layout current, Layout target) {
     return mixed(
         current,
         target,
         (old, _) -> !Collections.disjoint(current.tiles().get(old).replicas(), workers),
-        true);
+        true).keepingReaders((_, reader) -> !workers.contains(reader));
   }
 
   /**

@@ -34,6 +34,7 @@ final class Reconciler {
   private final WorkerFanOut fanOut;
   private final TileMover mover;
   private final Balancer balancer;
+  private final ReadCopyKeeper readCopies;
   private final PollInterval pollInterval;
   private final BackgroundJobs discarding;
 
@@ -51,6 +52,7 @@ final class Reconciler {
     this.fanOut = fanOut;
     pollInterval = new PollInterval(nanos);
     discarding = new BackgroundJobs(background);
+    readCopies = new ReadCopyKeeper(catalog, term, fanOut, background, nanos);
     mover = new TileMover(catalog, term, fanOut, detector, this::duringMove);
     balancer =
         new Balancer(
@@ -72,6 +74,11 @@ final class Reconciler {
     balancer.follow(hotRegions);
   }
 
+  /** Gives readers to hot mirrors, and takes them from those that have cooled. */
+  void follow(ReadCopyDemand demand) {
+    readCopies.step(demand, balancer::isCalm);
+  }
+
   void prepare(List<LoadAnnouncement> announcements) {
     mover.unshare();
     balancer.prepare(announcements);
@@ -87,6 +94,11 @@ final class Reconciler {
   /** Only for the thread that takes the steps. */
   TileMover mover() {
     return mover;
+  }
+
+  /** Only for the thread that takes the steps. */
+  ReadCopyKeeper readCopies() {
+    return readCopies;
   }
 
   /** A catalog that is away for a moment need not cost the move its copies. */
@@ -130,10 +142,12 @@ final class Reconciler {
             ? before.version()
             : Long.MAX_VALUE;
     resolveDoubts(retention, reports);
+    readCopies.noteSpace(reports);
+    Layout spared = readCopies.withFetches(target.equals(Layout.UNPLACED) ? before.layout() : target);
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     boolean held = term.isHeld();
     if (held) {
-      GarbageCollection.discards(retention, reports, reportedAt, target)
+      GarbageCollection.discards(retention, reports, reportedAt, spared)
           .forEach(
               (worker, order) -> discarding.start(worker, () -> fanOut.discard(worker, order)));
     }

@@ -75,6 +75,9 @@ class WorkerFanOut {
   ReplicaReports reportsAt(Layout layout, KeyRanges keys) {
     Set<String> holders = new HashSet<>();
     layout.touching(keys).forEach(tile -> holders.addAll(tile.replicas()));
+    layout.readCopies().stream()
+        .filter(copy -> copy.keys().intersects(keys))
+        .forEach(copy -> holders.addAll(copy.readers()));
     return reports(0, holders::contains);
   }
 

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.dispatch;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -11,6 +12,8 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.operator.memory.MemoryReservation;
+import org.geoquilt.tiling.ReadCopy;
+import org.geoquilt.tiling.routing.ReaderChoice;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.TaskEstimate;
@@ -77,8 +80,9 @@ final class Dispatch implements BatchSource {
   }
 
   /** The same for a gateway's stage, with what such plans have cost on each worker. */
-  void start(KeyRanges ranges, PlanCosts.OfKind costs) {
+  void start(KeyRanges all, PlanCosts.OfKind costs) {
     routing.learnIn(costs);
+    KeyRanges ranges = template.narrow() ? all : launchOnCopies(all);
     Division division = routing.divide(ranges);
     division
         .shares()
@@ -87,6 +91,22 @@ final class Dispatch implements BatchSource {
     if (!rest.isEmpty()) {
       send(rest);
     }
+  }
+
+  /**
+   * Returns the keys that are left for the replicas. These tasks go first, so that a reader's own
+   * region then goes to one of its mirrors.
+   */
+  private KeyRanges launchOnCopies(KeyRanges ranges) {
+    KeyRanges left = ranges;
+    for (ReadCopy copy : routing.readCopies()) {
+      Optional<ReaderChoice> choice = routing.chooseReader(copy, ranges);
+      if (choice.isPresent()) {
+        launch(choice.get().worker(), choice.get().keys(), choice.get().estimate());
+        left = left.minus(choice.get().keys());
+      }
+    }
+    return left;
   }
 
   /** The reader of a stream sets its pace, and may want few rows, so more cores would not help. */
@@ -203,6 +223,7 @@ final class Dispatch implements BatchSource {
       case TaskReply.Complete _ -> accept(attempt);
 
       case TaskReply.Missing(KeyRanges ranges) -> {
+        dispatcher.peers().lackedRows(attempt.worker);
         routing.follow(scope.await(dispatcher.directory()::refreshLayout));
         retry(attempt, ranges, "it lacks rows of this snapshot");
       }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -13,8 +14,10 @@ import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.ReadCopy;
 import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.routing.ReaderChoice;
 import org.geoquilt.tiling.routing.ReplicaLoad;
 import org.geoquilt.tiling.routing.ReplicaSelector;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
@@ -36,6 +39,10 @@ final class KeyRouting {
   private final Map<String, KeyRanges> failed = new HashMap<>();
 
   private final Map<String, String> reasons = new HashMap<>();
+
+  /** For the keys of each task on a read-only copy, the name under which its costs are kept. */
+  private final Map<KeyRanges, String> copyNames = new HashMap<>();
+
   private final double compactWeight;
   private final PeerMonitor peers;
   private Layout layout;
@@ -62,10 +69,11 @@ final class KeyRouting {
   /** A window's cost depends so much on its place that it says nothing of its worker's pace. */
   void completed(TaskAttempt attempt, boolean narrow) {
     TaskEstimate estimate = attempt.estimate();
-    costs.add(attempt.worker, attempt.cpuMillis() / estimate.shares());
+    String copy = copyNames.isEmpty() ? null : copyNames.get(attempt.ranges);
+    costs.add(copy == null ? attempt.worker : copy, attempt.cpuMillis() / estimate.shares());
     longestDelayMillis =
         Math.max(longestDelayMillis, attempt.durationNanos() / 1e6 - attempt.cpuMillis());
-    if (estimate.isMeasured() && !narrow) {
+    if (estimate.isMeasured() && !narrow && copy == null) {
       peers.took(attempt.worker, attempt.cpuMillis(), estimate.millis());
     }
   }
@@ -112,15 +120,34 @@ final class KeyRouting {
       Terms even = isQuestion ? new Terms(_ -> ReplicaLoad.IDLE, compactWeight) : Terms.USUAL;
       return ReplicaSelector.divide(layout, ranges, layout.workers(), failed, even);
     }
-    Terms terms =
-        steady
-            ? Terms.USUAL
-            : new Terms(
-                peers.loads(choosesFreely()),
-                compactWeight,
-                costs::millisPerShare,
-                costs.delayMillis());
-    return ReplicaSelector.divide(layout, ranges, peers.health().usable(), failed, terms);
+    return ReplicaSelector.divide(
+        layout, ranges, peers.health().usable(), failed, steady ? Terms.USUAL : termsByLoad());
+  }
+
+  private Terms termsByLoad() {
+    return new Terms(
+        peers.loads(choosesFreely()), compactWeight, costs::millisPerShare, costs.delayMillis());
+  }
+
+  /** Returns the copies that a first attempt may read. Retries and hedges go to the replicas. */
+  List<ReadCopy> readCopies() {
+    return choosesFreely() ? layout.readCopies() : List.of();
+  }
+
+  /** Returns who should read a copy's part of the ranges, unless it stays with its region. */
+  Optional<ReaderChoice> chooseReader(ReadCopy copy, KeyRanges ranges) {
+    String name = "the copy at " + copy.keys().firstKey(0);
+    Set<String> usable = peers.health().usable();
+    Optional<ReaderChoice> choice =
+        ReaderChoice.of(
+            layout,
+            copy,
+            ranges,
+            worker -> usable.contains(worker) && !peers.hasJustLackedRows(worker),
+            termsByLoad(),
+            costs.millisPerShare(name));
+    choice.ifPresent(chosen -> copyNames.put(chosen.keys(), name));
+    return choice;
   }
 
   /** Among all usable mirrors, busy or not, for work that is known to be large. */

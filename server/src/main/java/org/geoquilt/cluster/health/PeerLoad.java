@@ -12,6 +12,8 @@ final class PeerLoad {
   private static final double CROWD_FADING_NANOS = (double) Duration.ofSeconds(1).toNanos();
   private static final double PACE_FADING_NANOS = (double) Duration.ofSeconds(10).toNanos();
 
+  private static final long LACKING_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int REPORTS_IN_CROWD = 16;
 
   /** A worker with a smaller crowd has room for whatever comes. */
@@ -55,6 +57,17 @@ final class PeerLoad {
   private double outstandingMillis;
   private int outstandingTasks;
   private int cores = 1;
+  private boolean hasLacked;
+  private long lackedAt;
+
+  synchronized void lackedRows(long now) {
+    hasLacked = true;
+    lackedAt = now;
+  }
+
+  synchronized boolean hasJustLackedRows(long now) {
+    return hasLacked && now - lackedAt < LACKING_NANOS;
+  }
 
   synchronized void sent(double expectedMillis) {
     outstandingTasks++;

@@ -74,6 +74,16 @@ public final class PeerMonitor {
     peer(worker).queue.ended(expectedMillis, System.nanoTime());
   }
 
+  /** Hears that the worker has called some keys missing. */
+  public void lackedRows(String worker) {
+    peer(worker).queue.lackedRows(System.nanoTime());
+  }
+
+  /** Whether it did so too recently for a repair to have brought the rows. */
+  public boolean hasJustLackedRows(String worker) {
+    return peer(worker).queue.hasJustLackedRows(System.nanoTime());
+  }
+
   /** Returns how many of the worker's cores are likely to be free. */
   public int idleCores(String worker) {
     return peer(worker).queue.idleCores(System.nanoTime());

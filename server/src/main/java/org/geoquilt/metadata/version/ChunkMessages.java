@@ -311,6 +311,9 @@ final class ChunkMessages {
       for (String worker : tile.replicas()) {
         message.addReplicas(workers.computeIfAbsent(worker, _ -> workers.size()));
       }
+      for (String worker : tile.readers()) {
+        message.addReaders(workers.computeIfAbsent(worker, _ -> workers.size()));
+      }
     }
     return run.addAllWorkers(workers.keySet()).build();
   }
@@ -324,7 +327,8 @@ final class ChunkMessages {
                     tile.getWeight(),
                     tile.getDearness() == 0 ? 1 : tile.getDearness(),
                     tile.getShard(),
-                    Lists.transform(tile.getReplicasList(), run::getWorkers)))
+                    Lists.transform(tile.getReplicasList(), run::getWorkers),
+ Lists.transform(tile.getReadersList(), run::getWorkers)))
         .toList();
   }
 }

@@ -23,6 +23,7 @@ import org.geoquilt.cluster.write.committer.SimulatedCommitters;
  * it empty, their loads have several parts, and orders to discard may be many seconds late. Every
  * tenth runs a season, whose named snapshot must outlast a truncation, purges and moves. Every
  * tenth runs a contest, in which a large deletion with slow searches meets a feed of small ones.
+ * Every fifth runs with read-only copies, which come and go and must count in no quorum.
  */
 final class Run {
   private static final int WRITERS = 2;
@@ -30,6 +31,7 @@ final class Run {
   private static final int SEEDS_A_RELOAD = 4;
   private static final int SEEDS_A_SEASON = 10;
   private static final int SEEDS_A_CONTEST = 10;
+  private static final int SEEDS_WITH_READERS = 5;
   private static final int CONTESTED_ROWS = 48;
   private static final int RELOADS_PER_WRITER = 5;
   private static final int FEED_WRITERS = 4;
@@ -82,6 +84,11 @@ final class Run {
       run.isContest = true;
       run.writing = 1;
       of(seed, run, false).forEach((what, count) -> counts.merge(what, count, Long::sum));
+    }
+    if (seed % SEEDS_WITH_READERS == 2) {
+      Run run = new Run(seed, seed % 2 == 0);
+      run.world.addReaders();
+      of(seed, run, seed % 3 == 0).forEach((what, count) -> counts.merge(what, count, Long::sum));
     }
     return counts;
   }

@@ -29,6 +29,7 @@ class SimulationTest {
               "changes of history",
               "layouts",
               "layouts shared",
+              "readers",
               "epochs of several loads",
               "overlapping epochs",
               "verdicts Committed",

@@ -41,6 +41,7 @@ public final class World implements Replicas {
   private final boolean slowDiscards;
 
   private long longestDiscardDelay = 3000;
+  private boolean hasReaders;
 
   World(long seed) {
     random = new SplittableRandom(seed);
@@ -137,16 +138,30 @@ public final class World implements Replicas {
     for (Cell quadrant : Cell.ROOT.children()) {
       List<Tile> present = layout.touching(KeyRanges.of(quadrant));
       if (present.getFirst().cell().level() > 0 && random.nextBoolean()) {
-        tiles.addAll(present);
+        present.forEach(tile -> tiles.add(withAnyReaders(tile)));
         continue;
       }
       for (Cell cell : random.nextInt(4) == 0 ? quadrant.children() : List.of(quadrant)) {
         List<String> names = new ArrayList<>(workers.keySet());
         Collections.shuffle(names, random);
-        tiles.add(new Tile(cell, 1, names.subList(0, 3)));
+        tiles.add(withAnyReaders(new Tile(cell, 1, names.subList(0, 3))));
       }
     }
     return new Layout(tiles);
+  }
+
+  private Tile withAnyReaders(Tile tile) {
+    if (!hasReaders) {
+      return tile;
+    }
+    Tile read = tile.withReaders(workers.keySet().stream().filter(_ -> random.nextBoolean()).toList());
+    read.readers().forEach(_ -> referee.count("readers"));
+    return read;
+  }
+
+  /** From now on, each shuffled layout gives its tiles other read-only copies. */
+  void addReaders() {
+    hasReaders = true;
   }
 
   @Override
