@@ -244,7 +244,9 @@ public final class Layout {
     List<Tile> weighed = new ArrayList<>();
     for (Tile tile : tiles) {
       double weight = weights[weighed.size()] * tile.dearness();
-      weighed.add(new Tile(tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas(), tile.readers()));
+      weighed.add(
+          new Tile(
+              tile.cell(), weight, tile.dearness(), tile.shard(), tile.replicas(), tile.readers()));
     }
     return new Layout(weighed);
   }

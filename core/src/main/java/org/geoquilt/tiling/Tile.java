@@ -14,7 +14,12 @@ import org.geoquilt.geometry.Cell;
  * @param readers the workers that have a {@link ReadCopy} of it. A replica is left out of them
  */
 public record Tile(
-    Cell cell, double weight, double dearness, int shard, List<String> replicas, List<String> readers) {
+    Cell cell,
+    double weight,
+    double dearness,
+    int shard,
+    List<String> replicas,
+    List<String> readers) {
   public Tile {
     replicas = List.copyOf(replicas);
     readers =

@@ -65,7 +65,8 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
     KeyRanges unshared = KeyRanges.ALL;
     List<ReplicaSet> shared = new ArrayList<>();
     for (ReadCopy copy : layout.readCopies()) {
-      List<String> holders = Stream.concat(copy.readers().stream(), copy.replicas().stream()).toList();
+      List<String> holders =
+          Stream.concat(copy.readers().stream(), copy.replicas().stream()).toList();
       shared.add(new ReplicaSet(holders, copy.keys(), 0));
       unshared = unshared.minus(copy.keys());
     }
@@ -108,7 +109,10 @@ public record SimulatedWork(Sample truth, ToDoubleFunction<String> speeds, doubl
 
   /** Returns the reports themselves. */
   public Map<String, WorkProfile> profiles(
-      Layout layout, SplittableRandom random, double utilisation, ToDoubleFunction<String> stretch) {
+      Layout layout,
+      SplittableRandom random,
+      double utilisation,
+      ToDoubleFunction<String> stretch) {
     Map<String, WorkProfile> profiles = new HashMap<>();
     Map<String, Double> loads = loads(layout);
     layout

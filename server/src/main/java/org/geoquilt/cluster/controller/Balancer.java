@@ -50,7 +50,9 @@ final class Balancer {
 
   private static final Duration SLIGHT_PAUSE = Duration.ofMinutes(1);
 
-  /** The catalog's note that is 0 while an administrator forbids moves and copies by measured work. */
+  /**
+   * The catalog's note that is 0 while an administrator forbids moves and copies by measured work.
+   */
   static final String FOLLOWS_WORK = "follow-work";
 
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -181,7 +183,9 @@ final class Balancer {
       Sample rows = weigh(snapshot);
       int leastTiles = minTiles.getAsInt();
       if (LayoutDrift.of(current, rows, eligible.hosts(), leastTiles) != LayoutDrift.PLACEMENT) {
-        target = Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles).withReadersOf(current);
+        target =
+            Placement.follow(current, rows, work.get(), eligible.hosts(), leastTiles)
+                .withReadersOf(current);
       }
     } finally {
       hotRegions.begin(current, target);
@@ -293,7 +297,8 @@ final class Balancer {
   private boolean place(
       Layout current, Sample stored, Sample incoming, EligibleWorkers eligible, CopyRate rate) {
     Layout target =
-        Placement.plan(current, stored, incoming, eligible.hosts(), minTiles.getAsInt()).withReadersOf(current);
+        Placement.plan(current, stored, incoming, eligible.hosts(), minTiles.getAsInt())
+            .withReadersOf(current);
     long started = nanos.getAsLong();
     boolean done = target.equals(current) || mover.move(target, rate);
     LOG.info(

@@ -180,7 +180,12 @@ public final class Controller implements AutoCloseable {
           fanOut.each(
               workers,
               WorkerFanOut.ANSWER_LIMIT,
-              worker -> routes.call(worker, WorkReport.ASK, new WorkReport.Request(traces && traced.contains(worker)), WorkerFanOut.ANSWER_LIMIT));
+              worker ->
+                  routes.call(
+                      worker,
+                      WorkReport.ASK,
+                      new WorkReport.Request(traces && traced.contains(worker)),
+                      WorkerFanOut.ANSWER_LIMIT));
       hotRegions.hear(layout, reports);
       readCopyDemand.hear(layout, reports);
     }

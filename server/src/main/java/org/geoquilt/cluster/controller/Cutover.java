@@ -54,10 +54,11 @@ final class Cutover {
    */
   static Layout without(Set<String> workers, Layout current, Layout target) {
     return mixed(
-        current,
-        target,
-        (old, _) -> !Collections.disjoint(current.tiles().get(old).replicas(), workers),
-        true).keepingReaders((_, reader) -> !workers.contains(reader));
+            current,
+            target,
+            (old, _) -> !Collections.disjoint(current.tiles().get(old).replicas(), workers),
+            true)
+        .keepingReaders((_, reader) -> !workers.contains(reader));
   }
 
   /**

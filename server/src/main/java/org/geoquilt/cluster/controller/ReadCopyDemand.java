@@ -54,7 +54,9 @@ final class ReadCopyDemand {
   private final LongSupplier nanos;
   private final Map<String, WorkProfile> profiles = new HashMap<>();
 
-  /** For each set, this rises while it is hot and falls otherwise. It is negative while it rests. */
+  /**
+   * For each set, this rises while it is hot and falls otherwise. It is negative while it rests.
+   */
   private final Map<List<String>, Double> hotSeconds = new HashMap<>();
 
   private final Map<List<String>, Double> idleSeconds = new HashMap<>();

@@ -143,7 +143,8 @@ final class Reconciler {
             : Long.MAX_VALUE;
     resolveDoubts(retention, reports);
     readCopies.noteSpace(reports);
-    Layout spared = readCopies.withFetches(target.equals(Layout.UNPLACED) ? before.layout() : target);
+    Layout spared =
+        readCopies.withFetches(target.equals(Layout.UNPLACED) ? before.layout() : target);
     // If the term outlasted that read, any successor moves at a later version, which voids this.
     boolean held = term.isHeld();
     if (held) {

@@ -98,7 +98,9 @@ final class Hedger {
       if (attempt.quietNanos() > UNREMARKABLE_NANOS) {
         peers.watch(attempt.worker);
       }
-      doubtful |= !health.isHealthy(attempt.worker) || attempt.elapsedNanos() > lateAfter.applyAsLong(attempt);
+      doubtful |=
+          !health.isHealthy(attempt.worker)
+              || attempt.elapsedNanos() > lateAfter.applyAsLong(attempt);
     }
     if (doubtful) {
       judge(health, lateAfter);
@@ -189,7 +191,8 @@ final class Hedger {
   }
 
   /** A task that reports is at work, and as large elsewhere, unless its worker is slow or cold. */
-  private static Predicate<TaskAttempt> isLate(HedgingPolicy policy, ToLongFunction<TaskAttempt> limit) {
+  private static Predicate<TaskAttempt> isLate(
+      HedgingPolicy policy, ToLongFunction<TaskAttempt> limit) {
     return each ->
         each.elapsedNanos() > limit.applyAsLong(each)
             && (!each.hasReported()

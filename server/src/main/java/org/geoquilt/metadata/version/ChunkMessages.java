@@ -328,7 +328,7 @@ final class ChunkMessages {
                     tile.getDearness() == 0 ? 1 : tile.getDearness(),
                     tile.getShard(),
                     Lists.transform(tile.getReplicasList(), run::getWorkers),
- Lists.transform(tile.getReadersList(), run::getWorkers)))
+                    Lists.transform(tile.getReadersList(), run::getWorkers)))
         .toList();
   }
 }

@@ -154,7 +154,8 @@ public final class World implements Replicas {
     if (!hasReaders) {
       return tile;
     }
-    Tile read = tile.withReaders(workers.keySet().stream().filter(_ -> random.nextBoolean()).toList());
+    Tile read =
+        tile.withReaders(workers.keySet().stream().filter(_ -> random.nextBoolean()).toList());
     read.readers().forEach(_ -> referee.count("readers"));
     return read;
   }

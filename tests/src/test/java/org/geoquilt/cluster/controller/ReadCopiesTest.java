@@ -31,7 +31,8 @@ class ReadCopiesTest {
   private final TestCluster cluster = new TestCluster(6);
   private final Catalog catalog = cluster.catalog();
   private final WorkerFanOut fanOut =
-      new WorkerFanOut(catalog.members(), new RemoteReplicas(cluster.node("coordinator-1").routes()));
+      new WorkerFanOut(
+          catalog.members(), new RemoteReplicas(cluster.node("coordinator-1").routes()));
   private SqlClient sql;
   private ReadCopy copy;
 
@@ -64,7 +65,8 @@ class ReadCopiesTest {
       for (String reader : copy.readers()) {
         catalog.update(
             lease,
-            base -> new CatalogChange(base.withLayout(base.layout().withReader(reader, copy.keys()))));
+            base ->
+                new CatalogChange(base.withLayout(base.layout().withReader(reader, copy.keys()))));
       }
     }
     await(() -> copy.readers().stream().allMatch(reader -> heldBy(reader).contains(copy.keys())));
@@ -75,7 +77,10 @@ class ReadCopiesTest {
     return fanOut.reports().held(worker, latest.logs().getFirst());
   }
 
-  /** Only the rows of one region are dear, and analysts ask until that region has had readers for a while. */
+  /**
+   * Only the rows of one region are dear, and analysts ask until that region has had readers for a
+   * while.
+   */
   @Test
   void testHotMirrorsGetReadersUnasked() throws Exception {
     sql.run(
@@ -104,7 +109,8 @@ class ReadCopiesTest {
       }
     }
 
-    assertThat(catalog.latest().layout().readCopies().getFirst().replicas()).isEqualTo(copy.replicas());
+    assertThat(catalog.latest().layout().readCopies().getFirst().replicas())
+        .isEqualTo(copy.replicas());
   }
 
   @Test
