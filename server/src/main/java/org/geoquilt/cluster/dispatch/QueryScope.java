@@ -3,11 +3,13 @@ package org.geoquilt.cluster.dispatch;
 import com.google.common.util.concurrent.RateLimiter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +55,9 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
 
   /** In points: some tens of milliseconds of work. */
   private static final double NARROW_COMPACT_WEIGHT = 4e6;
+
+  /** One tile in so many is more than a region of four has, and less than a region of two. */
+  private static final int FEW_TILES = 3;
 
   /** A wait for the network or the clock. */
   public interface Wait<T> {
@@ -403,6 +408,18 @@ public abstract class QueryScope implements TaskContext, AutoCloseable {
   /** Whether it waits for a worker that answers, and not for its client or through a fault. */
   public final boolean awaitsUsableWorker() {
     return hasTask(attempt -> dispatcher.peers().suspectNanos(attempt.worker) == 0);
+  }
+
+  public final boolean hasTaskOlderThan(Duration age) {
+    return hasTask(attempt -> attempt.elapsedNanos() > age.toNanos());
+  }
+
+  /** Whether its unanswered tasks read more than a third of the tiles. Any thread may ask. */
+  public final boolean awaitsManyRegions() {
+    Layout layout = layout();
+    int few = layout.tiles().size() / FEW_TILES;
+    AtomicInteger tiles = new AtomicInteger();
+    return hasTask(attempt -> tiles.addAndGet(layout.countTouching(attempt.ranges)) > few);
   }
 
   final void forget(Dispatch dispatch) {

@@ -40,7 +40,7 @@ public final class Admission {
 
   /**
    * Returns when the query may send tasks, at once if it already may. Throws if it is cancelled, or
-   * with 53000 if it is new and its turn would come too late.
+   * with 53000 if it is new and {@link AdmissionQueue} sheds it.
    */
   void enter(GatewayScope query, boolean narrow) throws InterruptedException {
     AdmissionQueue queue = narrow ? narrowQueries : wideQueries;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -20,6 +21,12 @@ import org.geoquilt.error.SqlState;
  * place goes to the user who has the fewest queries running, and a user's own queries go in order
  * of arrival. All that it learns is of one user, so nobody is held back or refused for the waits or
  * the time limits of another. {@link Admission} guards it, and gives it the time in nanoseconds.
+ *
+ * <p>The places guard the cluster as a whole. A query that waits only for a few slow regions stands
+ * aside, so the other regions go on with later queries, and the delays of regions do not add up.
+ *
+ * <p>A queued query is refused only at its own {@code queue_timeout}. A new one is refused only in
+ * an overload that has lasted, by a pace that was measured.
  */
 final class AdmissionQueue {
 
@@ -38,10 +45,11 @@ final class AdmissionQueue {
   /** Hurried queries close places sooner, but not for less, or workers would run out of tasks. */
   private static final Duration SHORTEST_LONG_QUEUE = Duration.ofMillis(250);
 
-  private static final int QUERIES_IN_USUAL_RUN = 16;
+  /** A usual task has been answered by then, as has the small first round of a wide stage. */
+  private static final Duration STRAGGLING = Duration.ofMillis(100);
 
-  /** Most queries run for less than this many times the mean. */
-  private static final double RUN_OVER_MEAN = 1.5;
+  /** Further queries keep their places, which bounds what all users queue at one region. */
+  private static final int MOST_ASIDE = 4 * PLACES;
 
   /**
    * A query keeps its place while it waits for short tasks, however long their queues are, or a
@@ -49,11 +57,14 @@ final class AdmissionQueue {
    */
   static final Duration PLACE_LEASE = Duration.ofSeconds(2);
 
-  /** A new query that would likely wait longer is refused. This leaves it 10 s of its 90 to run. */
+  /** For a query that states no limit. This leaves it 10 s of its 90 to run. */
   static final Duration LONGEST_WAIT = Duration.ofSeconds(80);
 
-  /** A shorter wait may be a passing stall, and says too little about a queue's pace. */
-  private static final Duration LEAST_EVIDENCE = Duration.ofSeconds(10);
+  /**
+   * An overload has lasted once a queue has not been empty for this long, and for twice the wait
+   * that the new query can bear. A shorter one may be a stall, or the start of a cold cluster.
+   */
+  private static final Duration SHORTEST_OVERLOAD = Duration.ofSeconds(10);
 
   /** The tasks of all places are looked at no more often than this, since they are many. */
   private static final Duration REVIEW_PAUSE = Duration.ofMillis(20);
@@ -65,6 +76,13 @@ final class AdmissionQueue {
 
   private record Waiter(Thread thread, long arrived, long admittedBefore) {}
 
+  /**
+   * A query that stands aside.
+   *
+   * @param queuedNanos the longest that its tasks had waited by then, on most of the cluster
+   */
+  private record Aside(long admittedAt, long queuedNanos) {}
+
   private static final class UserQueue {
     final Set<GatewayScope> running = new HashSet<>();
     final SequencedMap<GatewayScope, Waiter> queued = new LinkedHashMap<>();
@@ -74,7 +92,8 @@ final class AdmissionQueue {
     /** The user may hold so many of the places. */
     int openPlaces = PLACES;
 
-    long meanRunNanos;
+    /** Since when some query has been queued at every moment. */
+    long queuedSince;
   }
 
   private static final Comparator<UserQueue> NEEDIEST_FIRST =
@@ -87,6 +106,9 @@ final class AdmissionQueue {
 
   /** When each query that holds a place got it. */
   private final Map<GatewayScope, Long> places = new HashMap<>();
+
+  /** The queries that stand aside. Each takes its place again when it sends a wide stage. */
+  private final Map<GatewayScope, Aside> aside = new HashMap<>();
 
   private long turns;
   private long lastReview;
@@ -117,13 +139,16 @@ final class AdmissionQueue {
     if (!query.wasAdmitted()) {
       requireTimelyTurn(query, user, now);
     }
+    if (user.queued.isEmpty()) {
+      user.queuedSince = now;
+    }
     user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
     admitAll(now);
   }
 
   /**
-   * Looks for a free place on behalf of a queued query. If it has waited too long for its own
-   * limits, it is refused instead.
+   * Looks for a free place on behalf of a queued query. If it has waited for its whole
+   * {@code queue_timeout}, it is refused instead.
    */
   void recheck(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
@@ -131,29 +156,22 @@ final class AdmissionQueue {
       admitAll(now);
     }
     if (isQueued(query) && !query.wasAdmitted()) {
-      Duration limit = usefulWait(query, user);
+      Duration limit = query.timeLimits().turn();
       if (Duration.ofNanos(now - user.queued.get(query).arrived).compareTo(limit) > 0) {
         throw overloaded(query, user, limit);
       }
     }
   }
 
-  private static Duration usefulWait(GatewayScope query, UserQueue user) {
-    Duration usualRun = Duration.ofNanos((long) (RUN_OVER_MEAN * user.meanRunNanos));
-    return query.timeLimits().usefulWait(usualRun);
-  }
-
   void remove(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
-    Long admittedAt = places.remove(query);
-    if (admittedAt != null && user != null) {
+    Aside stoodAside = aside.remove(query);
+    if ((places.remove(query) != null || stoodAside != null) && user != null) {
       Duration bearable = Comparators.min(query.timeLimits().waitOnWorkers(), LONG_QUEUE);
-      boolean waitedLong =
-          query.progress().longestQueuedNanos()
-              > Comparators.max(bearable, SHORTEST_LONG_QUEUE).toNanos();
+      long queued =
+          stoodAside != null ? stoodAside.queuedNanos : query.progress().longestQueuedNanos();
+      boolean waitedLong = queued > Comparators.max(bearable, SHORTEST_LONG_QUEUE).toNanos();
       user.openPlaces = Math.clamp(user.openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
-      long ran = Math.min(now - admittedAt, 2 * LONG_QUEUE.toNanos());
-      user.meanRunNanos += (ran - user.meanRunNanos) / QUERIES_IN_USUAL_RUN;
     }
     if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
       if (user.running.isEmpty() && user.queued.isEmpty()) {
@@ -164,26 +182,25 @@ final class AdmissionQueue {
   }
 
   /**
-   * A query that would run out of time in the queue is spared the wait, and the workers its work.
-   * Queries run side by side and may all end at once. So the query's own limits count only when the
-   * pace rests on as many turns as its user has queries running.
+   * In a lasting overload, a query that would run out of time in the queue is spared the wait, and
+   * the workers its work. Queries run side by side and may all end at once. So a pace counts only
+   * if it rests on as many turns as its user has queries running.
    */
   private static void requireTimelyTurn(GatewayScope query, UserQueue user, long now) {
     if (user.queued.isEmpty()) {
       return;
     }
+    Duration limit = query.timeLimits().usefulWait(LONGEST_WAIT);
+    Duration overload = Duration.ofNanos(now - user.queuedSince);
     Waiter first = user.queued.firstEntry().getValue();
     long turnsTaken = user.admitted - first.admittedBefore;
-    Duration limit =
-        turnsTaken >= user.running.size()
-            ? Comparators.min(usefulWait(query, user), LONGEST_WAIT)
-            : LONGEST_WAIT;
-    long waited = now - first.arrived;
-    if (waited < Comparators.min(LEAST_EVIDENCE, limit.dividedBy(2)).toNanos()) {
+    if (overload.compareTo(SHORTEST_OVERLOAD) < 0
+        || overload.dividedBy(2).compareTo(limit) < 0
+        || turnsTaken < Math.max(1, user.running.size())) {
       return;
     }
     // This is the queue's pace since its first query arrived.
-    long nanosForEach = waited / (turnsTaken + 1);
+    long nanosForEach = (now - first.arrived) / (turnsTaken + 1);
     if (nanosForEach * user.queued.size() > limit.toNanos()) {
       throw overloaded(query, user, limit);
     }
@@ -195,11 +212,32 @@ final class AdmissionQueue {
         || (heldNanos > PLACE_LEASE.toNanos() && !query.awaitsUsableWorker());
   }
 
+  /**
+   * A hurried wide query keeps its place. The next one needs the same regions, and its client would
+   * rather have it wait here, where it can be refused, than on a worker.
+   */
+  private boolean mayStandAside(GatewayScope query) {
+    boolean isHurried = query.timeLimits().waitOnWorkers().compareTo(LONG_QUEUE) < 0;
+    return !(isHurried && leastPlaces < PLACES) && query.hasTaskOlderThan(STRAGGLING) && !query.awaitsManyRegions();
+  }
+
   private void freePlaces(long now) {
-    if (places.size() >= leastPlaces && now - lastReview >= REVIEW_PAUSE.toNanos()) {
-      lastReview = now;
-      places.entrySet().removeIf(place -> needsNoPlace(place.getKey(), now - place.getValue()));
+    if (places.size() + aside.size() < leastPlaces || now - lastReview < REVIEW_PAUSE.toNanos()) {
+      return;
     }
+    lastReview = now;
+    for (GatewayScope query : List.copyOf(aside.keySet())) {
+      if (query.awaitsManyRegions()) {
+        places.put(query, aside.remove(query).admittedAt);
+      }
+    }
+    places.entrySet().removeIf(place -> needsNoPlace(place.getKey(), now - place.getValue()));
+    for (GatewayScope query : List.copyOf(places.keySet())) {
+      if (aside.size() < MOST_ASIDE && mayStandAside(query)) {
+        aside.put(query, new Aside(places.remove(query), query.progress().longestQueuedNanos()));
+      }
+    }
+    aside.entrySet().removeIf(each -> needsNoPlace(each.getKey(), now - each.getValue().admittedAt));
   }
 
   private void admitAll(long now) {

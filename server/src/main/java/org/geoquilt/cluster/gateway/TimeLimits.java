@@ -20,12 +20,12 @@ public record TimeLimits(Duration answer, Duration turn, boolean isUnderWay) {
   }
 
   /**
-   * Returns the longest wait for a turn that is of any use, if queries usually run for so long. A
-   * query that is cancelled half way has only wasted the workers' time. This one may be quicker
-   * than the others, though, so it may always wait for half of its time.
+   * Returns the longest wait for a turn that is of use under overload. A long queue would otherwise
+   * start every query just before its timeout, and answer none.
    */
-  Duration usefulWait(Duration usualRun) {
-    return Comparators.min(turn, answer.minus(Comparators.min(usualRun, answer.dividedBy(2))));
+  Duration usefulWait(Duration ifUnlimited) {
+    boolean isUnlimited = turn.equals(FOREVER) && answer.equals(FOREVER);
+    return isUnlimited ? ifUnlimited : Comparators.min(turn, answer.dividedBy(2));
   }
 
   /** Returns the part of the limits that its tasks may spend in the workers' queues. */

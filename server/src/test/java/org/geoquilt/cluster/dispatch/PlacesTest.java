@@ -10,11 +10,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.geometry.KeyRanges;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission and dispatch together: when a running query gives its place to a queued one. */
 class PlacesTest {
@@ -45,6 +50,34 @@ class PlacesTest {
       next.join();
       ended.countDown();
       queries.forEach(GatewayScope::close);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void testQueriesThatWaitForOneRegionHoldNoPlace(boolean wide, @TempDir Path directory)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    KeyRanges slowTile = KeyRanges.of(ScriptedWorkers.CELLS.getFirst());
+    CountDownLatch ended = new CountDownLatch(1);
+    try (ScriptedWorkers workers = new ScriptedWorkers(directory)) {
+      workers.scripts.put(name(0), (_, _) -> Uninterruptibles.awaitUninterruptibly(ended));
+      List<GatewayScope> queries = Stream.generate(workers::newQuery).limit(2 * PLACES).toList();
+      Runnable sendAll =
+          () -> {
+            for (GatewayScope query : queries) {
+              if (wide) {
+                query.delegate(KeyRanges.ALL.minus(slowTile), PLAN, name(1));
+              }
+              query.delegate(slowTile, PLAN, name(0));
+            }
+          };
+
+      CompletableFuture.runAsync(sendAll, Thread::startVirtualThread).get(1, TimeUnit.MINUTES);
+
+      assertThat(queries).allMatch(GatewayScope::awaitsUsableWorker);
+      queries.forEach(GatewayScope::close);
+    } finally {
+      ended.countDown();
     }
   }
 }

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -166,40 +171,97 @@ class AdmissionTest {
     entry.get();
   }
 
-  @Test
-  void testOverloadIsRefusedAtTheDoor() throws ExecutionException, InterruptedException {
-    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
-    Future<?> first = queued(query("ann"));
-    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() * 3 / 4);
-    GatewayScope second = query("ann");
-    var _ = queued(second);
+  /** Lets one query run at a time, each for so long, while so many others stay queued. */
+  private Deque<GatewayScope> overload(int queued, Duration each, Duration inAll)
+      throws ExecutionException, InterruptedException {
+    stopClock(1);
+    GatewayScope current = running("ann");
+    Deque<GatewayScope> waiting = new ArrayDeque<>();
+    Deque<Future<?>> entries = new ArrayDeque<>();
+    while (true) {
+      while (waiting.size() < queued) {
+        waiting.add(query("ann"));
+        waiting.getLast().limitTime(new TimeLimits(TimeLimits.FOREVER, TimeLimits.FOREVER, true));
+        entries.add(queued(waiting.getLast()));
+      }
+      if (now.get() >= inAll.toNanos()) {
+        return waiting;
+      }
+      now.addAndGet(each.toNanos());
+      current.leaveAdmission();
+      current = waiting.remove();
+      entries.remove().get();
+    }
+  }
 
-    assertThatThrownBy(() -> running("ann")).hasMessageContaining("overloaded");
-    running("bob");
-    now.set(AdmissionQueue.LONGEST_WAIT.toNanos() + 1);
-    assertStillWaits(first);
-    running.getFirst().leaveAdmission();
-    first.get();
-    assertThat(second.isQueued()).isTrue();
-    second.cancel(new SqlException(SqlState.QUERY_CANCELED, "the test has ended"));
+  private static void assertRefused(GatewayScope query, String why) {
+    FutureTask<Void> entry = new FutureTask<>(() -> query.awaitAdmission(false), null);
+    Thread.ofPlatform().daemon().start(entry);
+    assertThatThrownBy(() -> entry.get(1, TimeUnit.MINUTES)).hasMessageContaining(why);
+  }
+
+  private static void cancelAll(Collection<GatewayScope> queries) {
+    queries.forEach(each -> each.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough")));
   }
 
   @Test
-  void testQueryThatWouldTimeOutInTheQueueIsRefusedAtTheDoor()
-      throws ExecutionException, InterruptedException {
-    stopClock(1);
-    GatewayScope first = running("ann");
-    List<GatewayScope> waiting = Stream.generate(() -> query("ann")).limit(6).toList();
-    List<Future<?>> entries =
-        waiting.stream().limit(5).<Future<?>>map(AdmissionTest::queued).toList();
-    first.leaveAdmission();
-    entries.getFirst().get();
-    now.set(Duration.ofMillis(600).toNanos());
+  void testLastingOverloadIsRefusedAtTheDoor() throws ExecutionException, InterruptedException {
+    Deque<GatewayScope> waiting = overload(12, Duration.ofSeconds(10), Duration.ofSeconds(170));
 
-    GatewayScope hurried = hurried(Duration.ofSeconds(1), TimeLimits.FOREVER);
-    assertThatThrownBy(() -> hurried.awaitAdmission(false)).hasMessageContaining("within 1000 ms");
+    assertRefused(query("ann"), "within 80000 ms");
+    running("bob");
+    waiting.add(hurried(Duration.ofHours(1), TimeLimits.FOREVER));
     var _ = queued(waiting.getLast());
-    waiting.forEach(each -> each.cancel(new SqlException(SqlState.QUERY_CANCELED, "enough")));
+
+    assertThat(waiting).allMatch(GatewayScope::isQueued);
+    cancelAll(waiting);
+  }
+
+  @Test
+  void testLastingOverloadRefusesAQueryThatWouldTimeOutInTheQueue()
+      throws ExecutionException, InterruptedException {
+    Deque<GatewayScope> waiting = overload(8, Duration.ofMillis(300), Duration.ofSeconds(11));
+
+    assertRefused(hurried(Duration.ofSeconds(2), TimeLimits.FOREVER), "within 1000 ms");
+    assertRefused(hurried(TimeLimits.FOREVER, Duration.ofSeconds(1)), "within 1000 ms");
+    waiting.add(query("ann"));
+    var _ = queued(waiting.getLast());
+    cancelAll(waiting);
+  }
+
+  /** A cluster that has just started is this slow for a while, and then a hundred times as fast. */
+  @Test
+  void testSlowStartRefusesNobody() throws ExecutionException, InterruptedException {
+    Random random = new Random(76);
+    for (int round = 0; round < 10; round++) {
+      now.set(0);
+      Deque<GatewayScope> waiting =
+          overload(
+              random.nextInt(10, 40),
+              Duration.ofSeconds(random.nextInt(5, 30)),
+              Duration.ofSeconds(random.nextInt(10, 130)));
+
+      waiting.add(query("ann"));
+      var _ = queued(waiting.getLast());
+
+      cancelAll(waiting);
+    }
+  }
+
+  @Test
+  void testQueueThatHasNotMovedRefusesNobody() throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = fillPlaces(AdmissionQueue.PLACES);
+    List<Future<?>> entries = new ArrayList<>();
+    for (int waiting = 0; waiting < 20; waiting++) {
+      entries.add(queued(query("ann")));
+      now.addAndGet(Duration.ofSeconds(30).toNanos());
+    }
+
+    running.forEach(GatewayScope::leaveAdmission);
+
+    for (Future<?> entry : entries) {
+      entry.get();
+    }
   }
 
   @Test
@@ -253,20 +315,23 @@ class AdmissionTest {
     later.get();
   }
 
-  /** It could start within its second, and would be cancelled half way. */
   @Test
-  void testQueryThatCouldNotEndInTimeIsRefused() {
-    List<GatewayScope> running = fillPlaces(Admission.MOST_RUNNING);
+  void testQueuedQueryIsNotRefusedBeforeItsStatementTimeout()
+      throws ExecutionException, InterruptedException {
+    List<GatewayScope> running = new ArrayList<>();
+    List<GatewayScope> earlier = fillPlaces(Admission.MOST_RUNNING);
     now.addAndGet(Duration.ofMillis(400).toNanos());
-    for (GatewayScope query : running) {
+    for (GatewayScope query : earlier) {
       query.leaveAdmission();
-      running("ann");
+      running.add(running("ann"));
     }
     Future<?> entry = queued(hurried(Duration.ofSeconds(1), TimeLimits.FOREVER));
 
-    now.addAndGet(Duration.ofMillis(600).toNanos());
+    now.addAndGet(Duration.ofMillis(950).toNanos());
 
-    assertThatThrownBy(() -> entry.get(1, TimeUnit.MINUTES)).hasMessageContaining("within 500 ms");
+    assertStillWaits(entry);
+    running.getFirst().leaveAdmission();
+    entry.get();
   }
 
   @Test
