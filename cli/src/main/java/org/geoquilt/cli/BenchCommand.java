@@ -17,6 +17,7 @@ import org.geoquilt.bench.operator.GroupingBenchmark;
 import org.geoquilt.bench.operator.LargeQueriesBenchmark;
 import org.geoquilt.bench.operator.TightLoopBenchmark;
 import org.geoquilt.bench.peak.AnswerChecker;
+import org.geoquilt.bench.peak.WaitRecord;
 import org.geoquilt.bench.placement.PlacementBenchmark;
 import org.geoquilt.bench.timeline.TimeReport;
 import org.geoquilt.client.load.BulkLoad;
@@ -139,6 +140,16 @@ final class BenchCommand implements Callable<Integer> {
           List<Path> files)
       throws IOException {
     return new AnswerChecker(data.atlas(), System.out).checkFiles(files) ? 0 : 1;
+  }
+
+  @Command(description = "Print one table of the waits that `mix --save-waits` saved.")
+  int waits(
+      @Option(names = "--from", defaultValue = "0", description = "The first second that counts.")
+          double from,
+      @Parameters(paramLabel = "FILE", arity = "1..*", description = "One for each machine.")
+          List<Path> files)
+      throws IOException {
+    return WaitRecord.printAll(files, from, System.out) ? 0 : 1;
   }
 
   @Command(description = "Print a digest of each answer, which no mix, fault or move may change.")

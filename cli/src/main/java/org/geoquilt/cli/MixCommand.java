@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.geoquilt.bench.mix.BenchServer;
 import org.geoquilt.bench.mix.Mix;
+import org.geoquilt.bench.peak.ClientSetup;
 import org.geoquilt.bench.peak.Failover;
 import org.geoquilt.bench.peak.Gateways;
 import org.geoquilt.bench.peak.Peak;
@@ -23,7 +24,8 @@ import picocli.CommandLine.Option;
     name = "mix",
     description = {
       "The main job: analysts ask while new rows arrive.",
-      "With --rate or --feed it is Peak, which checks sampled answers and every write."
+      "With --rate or --feed it is Peak, which checks sampled answers and every write.",
+      "Several machines share Peak's queries. The first also sends the writes, and makes the checks."
     })
 final class MixCommand implements Callable<Integer> {
   private static final int USUAL_ANALYSTS = 40;
@@ -32,6 +34,7 @@ final class MixCommand implements Callable<Integer> {
 
   @Mixin ServerOption target;
   @Mixin AtlasOptions data;
+  @Mixin MachineOptions share;
 
   @Option(
       names = "--analysts",
@@ -95,6 +98,38 @@ final class MixCommand implements Callable<Integer> {
               + " silent for 1.5 s. Its wait goes on meanwhile.")
   boolean failsOver;
 
+  // Turn this on to time a cluster's return from a power loss without the backlog of its absence.
+  // It is off by default, since a short outage then costs waits and no errors. See
+  // journal/client-of-peak.md.
+  @Option(
+      names = "--drop-in-outage",
+      description =
+          "With --fail-over, a request that is due while every gateway is silent fails unsent.")
+  boolean dropsInOutage;
+
+  @Option(
+      names = "--start-when",
+      paramLabel = "SQL",
+      description = "Connect, and begin Peak as soon as this query returns a row.")
+  String startQuery;
+
+  @Option(
+      names = "--fresh",
+      description =
+          "Nothing has been written since Atlas was loaded, so Peak need not count the rows first.")
+  boolean fresh;
+
+  @Option(
+      names = "--save-waits",
+      paramLabel = "FILE",
+      description = "Save every wait of Peak in this file, for `bench waits`.")
+  Path waitFile;
+
+  @Option(
+      names = "--patience",
+      description = "Seconds for each of Peak's untimed steps, such as counting the rows.")
+  long patience = PeakTraffic.USUAL_PATIENCE.toSeconds();
+
   @Option(
       names = "--reference",
       paramLabel = "postgresql://USER@HOST:PORT/DATABASE",
@@ -122,35 +157,54 @@ final class MixCommand implements Callable<Integer> {
             requireNonNullElse(corrections, loads / 10),
             Duration.ofSeconds(loadEvery),
             Duration.ofSeconds(seconds),
-            PeakTraffic.USUAL_PATIENCE,
+            Duration.ofSeconds(patience),
             trafficSeed,
             requireNonNullElse(verify, PEAK_SAMPLES),
             Duration.ofMillis(queueTimeout));
     Gateways gateways = Gateways.of(target.server());
-    if (!failsOver) {
+    if (dropsInOutage && !failsOver) {
+      throw new IllegalArgumentException("--drop-in-outage needs --fail-over");
+    } else if (!failsOver) {
       return runPeak(gateways, traffic);
     }
-    try (Failover failover = Failover.watch(gateways)) {
+    try (Failover failover = Failover.watch(gateways, dropsInOutage)) {
       return runPeak(gateways.with(failover), traffic);
     }
   }
 
   private int runPeak(Gateways gateways, PeakTraffic traffic)
       throws IOException, InterruptedException {
-    Peak peak = new Peak(gateways, data.atlas(), traffic, System.out);
-    if (sampleDirectory != null) {
+    Peak peak = new Peak(gateways, data.atlas(), traffic, setup(), System.out);
+    if (waitFile != null) {
+      // A path that cannot be written fails now, and not after the run.
+      Files.writeString(waitFile, "");
+    }
+    if (sampleDirectory != null && share.machine == 1) {
       if (Files.exists(sampleDirectory)) {
         throw new IllegalArgumentException(
             "--save-samples needs a new directory, and " + sampleDirectory + " exists");
       }
       Files.createDirectories(sampleDirectory);
     }
-    return peak.run(Optional.ofNullable(sampleDirectory)) ? 0 : 1;
+    return peak.run() ? 0 : 1;
+  }
+
+  private ClientSetup setup() {
+    return new ClientSetup(
+        share.machine,
+        share.machines,
+        fresh,
+        Optional.ofNullable(startQuery),
+        Optional.ofNullable(sampleDirectory),
+        Optional.ofNullable(waitFile));
   }
 
   private int runClosedLoop() throws IOException, SQLException, InterruptedException {
     if (sampleDirectory != null) {
       throw new IllegalArgumentException("--save-samples needs --rate or --feed");
+    } else if (!setup().equals(ClientSetup.ALONE)) {
+      throw new IllegalArgumentException(
+          "--machines, --start-when, --fresh and --save-waits need --rate or --feed");
     }
     int samples = requireNonNullElse(verify, 0);
     BenchServer server = target.server();

@@ -1,5 +1,6 @@
 package org.geoquilt.bench.mix;
 
+import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;
@@ -15,6 +16,8 @@ import org.geoquilt.bench.atlas.AtlasTable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.copy.PGCopyOutputStream;
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.PSQLState;
 
 /** One connection, for one thread. */
 public final class BenchClient implements AutoCloseable {
@@ -73,6 +76,24 @@ public final class BenchClient implements AutoCloseable {
         }
       }
       return text.toString();
+    }
+  }
+
+  /**
+   * Runs a query, and reads every row of its answer without keeping any. For a query, the driver
+   * holds all rows as several objects each, and Atlas at scale 1 gives millions a second. For an
+   * update it drops each row as it arrives, and complains only after the last.
+   */
+  public void receiveAndDiscard(String sql) throws SQLException {
+    // In the extended protocol, the driver would ask for the first row alone.
+    Preconditions.checkState(
+        connection.unwrap(PGConnection.class).getPreferQueryMode() == PreferQueryMode.SIMPLE);
+    try {
+      update(sql);
+    } catch (SQLException e) {
+      if (!PSQLState.TOO_MANY_RESULTS.getState().equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 

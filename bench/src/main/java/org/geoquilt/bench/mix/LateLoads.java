@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,6 +22,10 @@ import org.geoquilt.bench.atlas.AtlasTable;
  */
 public record LateLoads(Atlas atlas) {
   private static final int PARTS = 1000;
+
+  /** The first rows of Atlas count as so many of these loads. */
+  public static final int IN_FIRST_LOAD = 2 * PARTS;
+
   private static final int IDS_IN_PIECE = 4096;
   private static final int PIECES_AHEAD = 8;
   private static final Pattern GROWING_TABLE = Pattern.compile("(FROM|JOIN) (sightings|burns) ");
@@ -64,12 +70,37 @@ public record LateLoads(Atlas atlas) {
     return sent[0];
   }
 
+  /**
+   * Makes the text of that load on this thread, in pieces, since it may be hundreds of megabytes.
+   */
+  public BenchClient.Csv prepare(int made) {
+    Atlas.Ids ids = ids(made);
+    List<byte[]> pieces = new ArrayList<>();
+    pieces.add(header(table(made)));
+    for (long first = ids.first(); first < ids.end(); first += IDS_IN_PIECE) {
+      pieces.add(atlas.lines(table(made), piece(ids, first)));
+    }
+    return out -> {
+      for (byte[] piece : pieces) {
+        out.write(piece);
+      }
+    };
+  }
+
+  private static byte[] header(AtlasTable table) {
+    return (table.header() + "\n").getBytes(US_ASCII);
+  }
+
+  private static Atlas.Ids piece(Atlas.Ids ids, long first) {
+    return new Atlas.Ids(first, Math.min(ids.end(), first + IDS_IN_PIECE), 1);
+  }
+
   private void writeCsv(AtlasTable table, Atlas.Ids ids, OutputStream out) throws IOException {
-    out.write((table.header() + "\n").getBytes(US_ASCII));
+    out.write(header(table));
     Queue<CompletableFuture<byte[]>> pieces = new ArrayDeque<>();
     for (long first = ids.first(); first < ids.end() || !pieces.isEmpty(); ) {
       for (; first < ids.end() && pieces.size() < PIECES_AHEAD; first += IDS_IN_PIECE) {
-        Atlas.Ids some = new Atlas.Ids(first, Math.min(ids.end(), first + IDS_IN_PIECE), 1);
+        Atlas.Ids some = piece(ids, first);
         pieces.add(CompletableFuture.supplyAsync(() -> atlas.lines(table, some)));
       }
       out.write(pieces.remove().join());

@@ -20,6 +20,10 @@ import org.geoquilt.bench.mix.LateLoads;
  * @param observation of the known writes, and of any other that has left a trace
  */
 record Census(int lateLoads, Observation observation) {
+  /** That of a server which has had nothing but the first load of Atlas. */
+  static final Census AS_LOADED =
+      new Census(LateLoads.IN_FIRST_LOAD, new Observation(Set.of(), Map.of(), 0, 0));
+
   private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
   /** Asks the gateways by turns until one answers. Throws if none has within the limit. */
@@ -35,7 +39,7 @@ record Census(int lateLoads, Observation observation) {
               try {
                 census.set(read(link.client(), atlas, known, clock));
               } catch (SQLException e) {
-                if (!isTransient(e)) {
+                if (!GatewayLink.isTransient(e)) {
                   throw new IllegalStateException(e.getMessage(), e);
                 }
                 trouble.set(e.getMessage());
@@ -61,11 +65,6 @@ record Census(int lateLoads, Observation observation) {
         .mapToInt(write -> write instanceof Write.FeedLoad(int number) ? number + 1 : 0)
         .max()
         .orElse(0);
-  }
-
-  /** A wrong password or a missing table is not worth waiting for. */
-  private static boolean isTransient(SQLException error) {
-    return error.getSQLState() == null || !error.getSQLState().matches("(28|42|0A).*");
   }
 
   private static Census read(BenchClient client, Atlas atlas, Set<Write> known, RunClock clock)

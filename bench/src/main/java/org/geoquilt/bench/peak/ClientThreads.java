@@ -55,7 +55,7 @@ final class ClientThreads implements AutoCloseable {
     try {
       logins.acquire();
       try {
-        link.client();
+        link.connect();
       } catch (SQLException e) {
         // The first request connects again, and is a miss if that fails too.
       } finally {

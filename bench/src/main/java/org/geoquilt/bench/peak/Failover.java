@@ -1,5 +1,8 @@
 package org.geoquilt.bench.peak;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,11 +24,29 @@ public final class Failover implements AutoCloseable {
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final List<Thread> probers = new ArrayList<>();
 
-  private Failover() {}
+  private final int gatewayCount;
+  private final boolean dropsInOutage;
+  private final long created = System.nanoTime();
+
+  /** When every gateway was silent, in nanoseconds since this was created. Guarded by this. */
+  private final RangeSet<Long> outages = TreeRangeSet.create();
+
+  private Failover(int gatewayCount, boolean dropsInOutage) {
+    this.gatewayCount = gatewayCount;
+    this.dropsInOutage = dropsInOutage;
+  }
 
   /** Begins to probe these gateways, each with a connection and a thread of its own. */
   public static Failover watch(Gateways gateways) {
-    Failover failover = new Failover();
+    return watch(gateways, false);
+  }
+
+  /**
+   * The same, with a choice for the requests that come due while every gateway is silent. They wait
+   * for the cluster's return, and then are its backlog, or else they fail at once.
+   */
+  public static Failover watch(Gateways gateways, boolean dropsInOutage) {
+    Failover failover = new Failover(gateways.count(), dropsInOutage);
     for (int number = 0; number < gateways.count(); number++) {
       int gateway = number;
       failover.probers.add(
@@ -42,11 +63,25 @@ public final class Failover implements AutoCloseable {
     return silent.contains(gateway);
   }
 
+  synchronized boolean dropsRequestDueAt(long nanos) {
+    return dropsInOutage && outages.contains(nanos - created);
+  }
+
+  private synchronized void note(int gateway, boolean isSilent) {
+    Range<Long> fromNow = Range.atLeast(System.nanoTime() - created);
+    if (!isSilent) {
+      silent.remove(gateway);
+      outages.remove(fromNow);
+    } else if (silent.add(gateway) && silent.size() == gatewayCount) {
+      outages.add(fromNow);
+    }
+  }
+
   private void probe(Gateways gateways, int gateway) {
     try {
       while (true) {
         probeUntilSilent(gateways, gateway);
-        silent.add(gateway);
+        note(gateway, true);
         links.forEach(link -> link.breakIfAt(gateway));
         Thread.sleep(PROBE_PAUSE);
       }
@@ -62,7 +97,7 @@ public final class Failover implements AutoCloseable {
       connection.setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
       while (true) {
         statement.execute("");
-        silent.remove(gateway);
+        note(gateway, false);
         Thread.sleep(PROBE_PAUSE);
       }
     } catch (SQLException e) {

@@ -16,6 +16,9 @@ final class GatewayLink implements AutoCloseable {
   private volatile BenchClient client;
   private volatile boolean closed;
 
+  /** Whether it has only connected so far, and so has no request that a silence could hold up. */
+  private volatile boolean unused;
+
   /** Clients are spread over the gateways by their numbers. */
   GatewayLink(Gateways gateways, int number) {
     this.gateways = gateways;
@@ -29,6 +32,16 @@ final class GatewayLink implements AutoCloseable {
     return state == null || state.startsWith("08") || state.startsWith("57P");
   }
 
+  /** A wrong password or a missing table is not worth waiting for. */
+  static boolean isTransient(SQLException error) {
+    return error.getSQLState() == null || !error.getSQLState().matches("(28|42|0A).*");
+  }
+
+  /** Whether a request that was due at this {@link System#nanoTime} is to fail unsent. */
+  boolean dropsRequestDueAt(long nanos) {
+    return gateways.failover().filter(failover -> failover.dropsRequestDueAt(nanos)).isPresent();
+  }
+
   /** Whether a request that got this error is to be sent again, through the next gateway. */
   boolean failsOver(SQLException error) {
     return gateways.failover().isPresent()
@@ -40,10 +53,26 @@ final class GatewayLink implements AutoCloseable {
     return gateway;
   }
 
+  /** Connects ahead of the first request. Until that, a silence breaks nothing. */
+  void connect() throws SQLException {
+    client();
+    unused = true;
+  }
+
+  private boolean isGatewaySilent() {
+    return gateways.failover().filter(failover -> failover.isSilent(gateway)).isPresent();
+  }
+
   BenchClient client() throws SQLException {
+    if (unused) {
+      unused = false;
+      if (isGatewaySilent()) {
+        disconnect();
+      }
+    }
     for (int tried = 1; client == null && !closed; tried++) {
       try {
-        if (gateways.failover().filter(failover -> failover.isSilent(gateway)).isPresent()) {
+        if (isGatewaySilent()) {
           throw new SQLException("gateway " + gateway + " is silent", "08001");
         }
         client = new BenchClient(gateways.connector().open(gateway));
@@ -80,7 +109,7 @@ final class GatewayLink implements AutoCloseable {
 
   /** Fails the request that is running at this gateway, if any. Any thread may call it. */
   void breakIfAt(int silentGateway) {
-    if (gateway == silentGateway) {
+    if (gateway == silentGateway && !unused) {
       disconnect();
     }
   }

@@ -1,14 +1,15 @@
 package org.geoquilt.bench.peak;
 
+import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import org.geoquilt.bench.atlas.Atlas;
-import org.geoquilt.bench.mix.ClientPauses;
 
 /** One run of Peak: it sends the traffic, prints the waits, and has the record judged. */
 public final class Peak {
@@ -26,6 +27,7 @@ public final class Peak {
   private final Gateways gateways;
   private final Atlas atlas;
   private final PeakTraffic traffic;
+  private final ClientSetup setup;
   private final PrintStream out;
   private final double length;
   private final RunClock clock = new RunClock();
@@ -36,9 +38,16 @@ public final class Peak {
   private final List<RequestQueue> queues = new ArrayList<>();
 
   public Peak(Gateways gateways, Atlas atlas, PeakTraffic traffic, PrintStream out) {
+    this(gateways, atlas, traffic, ClientSetup.ALONE, out);
+  }
+
+  /** One client's part of a run, whose machines send this traffic between them. */
+  public Peak(
+      Gateways gateways, Atlas atlas, PeakTraffic ofAll, ClientSetup setup, PrintStream out) {
     this.gateways = gateways;
     this.atlas = atlas;
-    this.traffic = traffic;
+    this.traffic = setup.shareOf(ofAll);
+    this.setup = setup;
     this.out = out;
     length = RunClock.seconds(traffic.length());
     findings = new Findings(out);
@@ -51,24 +60,19 @@ public final class Peak {
    * Throws if the server does not let its rows be counted, before the run or after it.
    */
   public boolean run() throws InterruptedException {
-    return run(Optional.empty());
-  }
-
-  /**
-   * The same, but given a directory, it saves the sampled answers there for {@link AnswerChecker}.
-   */
-  public boolean run(Optional<Path> sampleDirectory) throws InterruptedException {
-    Census before = takeCensus();
+    Census before = setup.fresh() || !setup.sendsWrites() ? Census.AS_LOADED : takeCensus();
     log.inherit(before.observation().writes());
-    ClientPauses pauses = ClientPauses.read();
     List<Observation> probes = sendTraffic(before);
-    waits.print();
-    out.println(ClientPauses.read().describeSince(pauses));
+    if (!setup.sendsWrites()) {
+      out.println("SHARE " + waits.summary());
+      return true;
+    }
     Census after = takeCensus();
     String checks =
         new PeakJudge(atlas, log.attempts(), findings, out)
-            .judge(before, probes, queries.samples(), after, sampleDirectory);
-    out.println("PEAK " + waits.summary() + " " + checks + " " + findings.summary());
+            .judge(before, probes, queries.samples(), after, setup.sampleDirectory());
+    String scope = setup.machines() == 1 ? "PEAK " : "SHARE ";
+    out.println(scope + waits.summary() + " " + checks + " " + findings.summary());
     return findings.isEmpty();
   }
 
@@ -85,19 +89,42 @@ public final class Peak {
       if (!clients.awaitConnections(traffic.patience())) {
         out.println("Some clients are still connecting.");
       }
-      out.printf("Sending for %d s.%n", traffic.length().toSeconds());
-      clock.start();
+      // Each connection prepares its first request now, and then waits for the clock.
       prober.start();
       clients.start();
+      if (setup.startQuery().isPresent()) {
+        out.println("Ready to start.");
+        StartSignal.await(gateways, setup.startQuery().get());
+      }
+      timeRequests(clients);
+      prober.awaitEnd(Duration.ZERO);
+      return probe.observations();
+    }
+  }
+
+  private void timeRequests(ClientThreads clients) throws InterruptedException {
+    try (ClientHealth health = ClientHealth.start(clock)) {
+      Instant start = Instant.now();
+      out.printf("Sending for %d s, from %s.%n", traffic.length().toSeconds(), start);
+      clock.start();
       clients.awaitEnd(traffic.length().plus(LONGEST_WAIT));
       clock.sleepUntil(length);
       waits.close();
       // Only the checks still need answers: the outcomes of the writes, and the sampled queries.
       queries.abandonUnsampled();
       clients.awaitEnd(traffic.patience());
-      prober.awaitEnd(Duration.ZERO);
       queues.forEach(RequestQueue::missRemaining);
-      return probe.observations();
+      waits.print();
+      health.print(out);
+      setup.waitFile().ifPresent(file -> saveWaits(file, start));
+    }
+  }
+
+  private void saveWaits(Path file, Instant start) {
+    try {
+      new WaitRecord(setup.machine(), setup.machines(), length, start, waits.entries()).write(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -109,7 +136,6 @@ public final class Peak {
 
   private void addClients(ClientThreads clients, Census before) {
     SplittableRandom random = new SplittableRandom(traffic.seed());
-    WriteRequests writes = new WriteRequests(atlas, log, findings);
     if (traffic.analysts() > 0) {
       Arrivals arrivals =
           traffic.queryRate() == PeakTraffic.NO_THINK_TIME
@@ -121,6 +147,13 @@ public final class Peak {
         clients.add(queue::serve, hurried);
       }
     }
+    if (setup.sendsWrites()) {
+      addWriters(clients, before, random);
+    }
+  }
+
+  private void addWriters(ClientThreads clients, Census before, SplittableRandom random) {
+    WriteRequests writes = new WriteRequests(atlas, log, findings);
     addQueue(
         clients,
         traffic.writers(),

@@ -43,6 +43,7 @@ public record PeakTraffic(
     requireWithin("--corrections", correctionRate, 0, HIGHEST_RATE);
     requireWithin("--load-every", (double) loadEvery.toSeconds(), 0, LONGEST.toSeconds());
     requireWithin("--seconds", (double) length.toSeconds(), 1, LONGEST.toSeconds());
+    requireWithin("--patience", (double) patience.toSeconds(), 1, LONGEST.toSeconds());
     requireWithin("--verify", samples, 0, MOST_SAMPLES);
   }
 

@@ -112,7 +112,11 @@ final class QueryRequests implements RequestSource {
         unsampledLinks.add(link);
       }
       try {
-        answer = client.answer(query.sql(parameters));
+        if (sampled) {
+          answer = client.answer(query.sql(parameters));
+        } else {
+          client.receiveAndDiscard(query.sql(parameters));
+        }
       } finally {
         unsampledLinks.remove(link);
       }

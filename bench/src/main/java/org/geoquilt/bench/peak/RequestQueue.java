@@ -2,6 +2,7 @@ package org.geoquilt.bench.peak;
 
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.geoquilt.bench.peak.Arrivals.Arrival;
 
 /**
@@ -15,6 +16,14 @@ record RequestQueue(
   /** The pause after an error, without which a closed loop would spin on a dead server. */
   private static final long MILLIS_AFTER_ERROR = 10;
 
+  /**
+   * Each further attempt logs in again, so without a backoff they would swamp a cluster's start.
+   */
+  private static final long MOST_MILLIS_AFTER_ERROR = 640;
+
+  /** So many attempts find a sound gateway, if there is one, and so follow each other quickly. */
+  private static final int QUICK_ATTEMPTS = 4;
+
   /** Sends requests on one connection until there are no more, or it is too late. */
   void serve(GatewayLink link) throws InterruptedException {
     for (Optional<Arrival> next = arrivals.next(); next.isPresent(); next = arrivals.next()) {
@@ -24,16 +33,28 @@ record RequestQueue(
       }
       RequestSource.Request request = source.prepare(next.get());
       clock.sleepUntil(next.get().due());
-      send(request, link, wait);
-      request.followUp(link);
+      if (isDropped(next.get(), link)) {
+        wait.failed(new SQLException("every gateway was silent when it was due", "08001"), false);
+      } else {
+        send(request, link, wait);
+        request.followUp(link);
+      }
     }
+  }
+
+  /** A late load is never left out, since the next one's ids follow its own. */
+  private boolean isDropped(Arrival arrival, GatewayLink link) {
+    return source.classOf(arrival) != RequestClass.LATE
+        && link.dropsRequestDueAt(clock.nanosAt(arrival.due()));
   }
 
   private void send(RequestSource.Request request, GatewayLink link, WaitTable.Wait wait)
       throws InterruptedException {
-    for (boolean first = true, again = true; again; first = false) {
+    long pause = MILLIS_AFTER_ERROR;
+    boolean again = true;
+    for (int attempt = 1; again; attempt++) {
       try {
-        if (first) {
+        if (attempt == 1) {
           request.send(link);
         } else {
           request.sendAgain(link);
@@ -44,7 +65,8 @@ record RequestQueue(
         again = link.failsOver(e);
         wait.failed(e, again);
         link.recoverFrom(e);
-        Thread.sleep(MILLIS_AFTER_ERROR);
+        Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause));
+        pause = attempt < QUICK_ATTEMPTS ? pause : Math.min(2 * pause, MOST_MILLIS_AFTER_ERROR);
       }
     }
   }

@@ -27,7 +27,7 @@ final class WaitTable {
   /**
    * A fault is short beside a minute, so the longest waits are printed for spans of this length.
    */
-  private static final int SPAN_SECONDS = 5;
+  static final int SPAN_SECONDS = 5;
 
   /** One request. */
   final class Wait {
@@ -91,6 +91,20 @@ final class WaitTable {
     Wait wait = new Wait(kind, due);
     waits.add(wait);
     return wait;
+  }
+
+  /** Adds a request of a run that has ended, as if that had begun so many seconds later. */
+  void add(WaitRecord.Entry entry, double later) {
+    Wait wait = expect(entry.kind(), entry.due() - later);
+    wait.answeredAt = entry.answeredAt() - later;
+    wait.failed = entry.failed();
+    wait.wasSentAgain = entry.wasSentAgain();
+  }
+
+  synchronized List<WaitRecord.Entry> entries() {
+    return waits.stream()
+        .map(w -> new WaitRecord.Entry(w.kind, w.due, w.answeredAt, w.failed, w.wasSentAgain))
+        .toList();
   }
 
   /** Ends the run: whatever happens to a request from now on is not recorded. */

@@ -3,9 +3,6 @@ package org.geoquilt.bench.peak;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Deque;
@@ -139,15 +136,10 @@ final class WriteRequests {
 
   private Request lateLoad(int number) {
     AtlasTable table = LateLoads.table(number);
-    ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    try {
-      atlas.writeCsv(table, new LateLoads(atlas).ids(number), csv, _ -> {});
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    BenchClient.Csv csv = new LateLoads(atlas).prepare(number);
     return new LabelledWrite(
         () -> begin(new Write.LateLoad(number)),
-        _ -> (client, _) -> client.copy(table.sqlName(), csv::writeTo));
+        _ -> (client, _) -> client.copy(table.sqlName(), csv));
   }
 
   private Write begin(Write write) {

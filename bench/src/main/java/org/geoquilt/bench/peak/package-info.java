@@ -6,6 +6,8 @@
  * queries saw of the writes as {@code Observation}s. It judges that record afterwards. A run ends
  * in bounded time whatever the server does. It assumes that nobody else writes to the tables.
  *
+ * <p>Several machines may share the queries, as {@code ClientSetup} says.
+ *
  * <p>Every write has a label, and is sent again under it while its outcome is unknown. A run goes
  * on from what earlier runs left, so its {@code rows_before} equals the last run's {@code
  * rows_after}, unless that run had {@code unresolved} writes.

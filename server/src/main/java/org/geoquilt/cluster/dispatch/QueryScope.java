@@ -2,8 +2,8 @@ package org.geoquilt.cluster.dispatch;
 
 import com.google.common.util.concurrent.RateLimiter;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Comparator;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -147,8 +147,8 @@ final class AdmissionQueue {
   }
 
   /**
-   * Looks for a free place on behalf of a queued query. If it has waited for its whole
-   * {@code queue_timeout}, it is refused instead.
+   * Looks for a free place on behalf of a queued query. If it has waited for its whole {@code
+   * queue_timeout}, it is refused instead.
    */
   void recheck(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
@@ -218,7 +218,9 @@ final class AdmissionQueue {
    */
   private boolean mayStandAside(GatewayScope query) {
     boolean isHurried = query.timeLimits().waitOnWorkers().compareTo(LONG_QUEUE) < 0;
-    return !(isHurried && leastPlaces < PLACES) && query.hasTaskOlderThan(STRAGGLING) && !query.awaitsManyRegions();
+    return !(isHurried && leastPlaces < PLACES)
+        && query.hasTaskOlderThan(STRAGGLING)
+        && !query.awaitsManyRegions();
   }
 
   private void freePlaces(long now) {
@@ -237,7 +239,9 @@ final class AdmissionQueue {
         aside.put(query, new Aside(places.remove(query), query.progress().longestQueuedNanos()));
       }
     }
-    aside.entrySet().removeIf(each -> needsNoPlace(each.getKey(), now - each.getValue().admittedAt));
+    aside
+        .entrySet()
+        .removeIf(each -> needsNoPlace(each.getKey(), now - each.getValue().admittedAt));
   }
 
   private void admitAll(long now) {

@@ -7,17 +7,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.geoquilt.bench.atlas.Atlas;
 import org.geoquilt.bench.atlas.AtlasTable;
 import org.geoquilt.bench.mix.AtlasLoader;
@@ -31,6 +42,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Peak's client passes a sound cluster, and finds each fault that is planted in front of one. */
 @Tag("slow")
@@ -54,7 +66,7 @@ class PeakTest {
   /** What a run returned and printed. */
   private record Outcome(boolean passed, String printed) {
     String field(String name) {
-      String line = printed.substring(printed.lastIndexOf("\nPEAK ") + "\nPEAK ".length()).strip();
+      String line = printed.lines().toList().getLast().replaceFirst("^(PEAK|SHARE) ", "");
       Map<String, String> fields = Splitter.on(' ').withKeyValueSeparator('=').split(line);
       return fields.get(name);
     }
@@ -111,9 +123,14 @@ class PeakTest {
   }
 
   private static Outcome run(Gateways gateways, PeakTraffic traffic) throws InterruptedException {
+    return run(gateways, traffic, ClientSetup.ALONE);
+  }
+
+  private static Outcome run(Gateways gateways, PeakTraffic traffic, ClientSetup setup)
+      throws InterruptedException {
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
     boolean passed =
-        new Peak(gateways, ATLAS, traffic, new PrintStream(printed, true, UTF_8)).run();
+        new Peak(gateways, ATLAS, traffic, setup, new PrintStream(printed, true, UTF_8)).run();
     return new Outcome(passed, printed.toString(UTF_8));
   }
 
@@ -358,6 +375,96 @@ class PeakTest {
       assertThat(outcome.field("query_p99")).isEqualTo("inf");
     } finally {
       end.countDown();
+    }
+  }
+
+  private static ClientSetup fresh(int machine, int machines, String start, Path waits) {
+    return new ClientSetup(
+        machine,
+        machines,
+        true,
+        Optional.ofNullable(start),
+        Optional.empty(),
+        Optional.ofNullable(waits));
+  }
+
+  @Test
+  void testMachinesWaitForTheSignalAndGiveOneTable(@TempDir Path directory)
+      throws ExecutionException, InterruptedException, IOException, SQLException {
+    String start = "SELECT count(*) FROM go";
+    List<Path> files = List.of(directory.resolve("1"), directory.resolve("2"));
+    List<Future<Outcome>> machines = new ArrayList<>();
+    CountDownLatch waiting = new CountDownLatch(files.size());
+    AtomicBoolean signalled = new AtomicBoolean();
+    Queue<String> early = new ConcurrentLinkedQueue<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Path file : files) {
+        AtomicBoolean asked = new AtomicBoolean();
+        Plant watches =
+            (sql, sound) -> {
+              if (!sql.equals(start) && !signalled.get()) {
+                early.add(sql);
+              } else if (!asked.getAndSet(true)) {
+                waiting.countDown();
+              }
+              return sound.run(sql);
+            };
+        Gateways gateways = FaultyConnections.plant(Gateways.of(server), watches);
+        ClientSetup setup = fresh(machines.size() + 1, files.size(), start, file);
+        machines.add(threads.submit(() -> run(gateways, EVERYTHING, setup)));
+      }
+      waiting.await();
+      signalled.set(true);
+      execute("CREATE TABLE go (id int)");
+    }
+
+    assertThat(early).isEmpty();
+    Outcome first = machines.getFirst().get();
+    first.assertPassed();
+    assertThat(first.count("writes_checked")).as(first.printed).isPositive();
+    Outcome second = machines.getLast().get();
+    assertThat(second.field("loads_per_s")).isEqualTo("0.0");
+    assertThat(second.count("failed")).as(second.printed).isZero();
+    ByteArrayOutputStream table = new ByteArrayOutputStream();
+    WaitRecord.printAll(files, 0, new PrintStream(table, true, UTF_8));
+    assertThat(queriesDue(table.toString(UTF_8)))
+        .isEqualTo(queriesDue(first.printed) + queriesDue(second.printed))
+        .isBetween(60, 110);
+  }
+
+  private static int queriesDue(String printed) {
+    return Pattern.compile("\n +1  query +(\\d+)")
+        .matcher(printed)
+        .results()
+        .mapToInt(row -> Integer.parseInt(row.group(1)))
+        .sum();
+  }
+
+  @Test
+  void testFreshRunFindsLostLoad() throws InterruptedException {
+    Gateways faulty =
+        FaultyConnections.plant(Gateways.of(server), once(INSERT_SIGHTINGS, (_, _) -> false));
+
+    run(faulty, FEED_ONLY, fresh(1, 1, null, null)).assertFound("lost");
+  }
+
+  @Test
+  void testFreshRunFailsOnAServerThatIsNot() throws InterruptedException {
+    run(FEED_ONLY, NO_FAULT).assertPassed();
+
+    Outcome outcome = run(Gateways.of(server), CORRECTIONS_ONLY, fresh(1, 1, null, null));
+
+    assertThat(outcome.count("phantom")).as(outcome.printed).isPositive();
+  }
+
+  @Test
+  void testDiscardedAnswerIsReadToItsEnd() throws SQLException {
+    String rows = "SELECT 1 / (n - %d) FROM generate_series(1, 300000) n";
+    try (BenchClient client = server.connect(0)) {
+      client.receiveAndDiscard(rows.formatted(0));
+
+      assertThatThrownBy(() -> client.receiveAndDiscard(rows.formatted(300_000)))
+          .hasFieldOrPropertyWithValue("SQLState", "22012");
     }
   }
 
