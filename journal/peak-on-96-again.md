@@ -47,7 +47,8 @@ A typical small load took 80 ms at its gateway, of which 52 were its wait for th
 1. **After the bulk load,** the rims that had been copied for the unpublished tables were copied again for the published ones. In Peak's first seconds, folding rims and carrying join indexes over took 9% of all cores, building rollups 5%, and the compilers 13 to 18%.
    So the guess that every query builds the same rollups explains only a part.
 2. **In steady minutes,** the slowest 1% of some kinds cost 3 to 14 times their usual CPU time, summed over all workers. That looks like rebuilding after a late load. No worker was last in over 6% of the queries.
-3. **Beside the drain,** two workers were last in 80% of the slowest twentieth. They exported rows and rebuilt rims and indexes beside their queries.
+3. **Beside the drain,** two workers were last in 80% of the slowest twentieth. They were not the drained worker's mirrors, as we first assumed. Their third mirror took a third of its tiles, and so their group gave a quarter of its own away.
+   They exported those beside their queries, and rebuilt rims and indexes after the cutover.
 4. **After the power loss, the compilers were the largest single cost:** about 30 s of each worker's core. Rebuilding join indexes was the next, at 9%, and workers logged 1,074 times that a file was cut short. One group was still last in 69% of the slowest queries.
 5. **The feed's misses in steady minutes were the client's.** In those bursts its threads used two cores in place of a quarter, and the gateways waited for its next message. Its heap was growing from 8 GiB, and touching new memory is slow on these machines; that link is inferred.
    Lost packets were not the cause: all machines together sent 11,040 of 90 million segments again.
