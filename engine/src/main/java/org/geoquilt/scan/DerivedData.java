@@ -48,7 +48,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
       return PreparedShape.of(geometry(row));
     }
     return form == SpatialForm.GIANT || segment.shapeBytes(row) >= LEAST_BYTES_TO_KEEP
-        ? cache.value(segment, row, () -> prepare(row, form, box), PreparedShape::heapBytes)
+        ? cache.rowValue(segment, row, () -> prepare(row, form, box), PreparedShape::heapBytes)
         : prepare(row, form, box);
   }
 
@@ -68,12 +68,12 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     Supplier<IndexedShape> make = () -> IndexedShape.of(geometry(row), metric);
     return segment.form(row) == SpatialForm.POINT || segment.shapeBytes(row) < LEAST_BYTES_TO_KEEP
         ? make.get()
-        : cache.value(segment, new OnGlobe(row), make, IndexedShape::heapBytes);
+        : cache.rowValue(segment, new OnGlobe(row), make, IndexedShape::heapBytes);
   }
 
   /** Of a giant's fragments here. */
   GeodesicShape arcs(int row, Box box) {
-    return cache.value(
+    return cache.rowValue(
         segment,
         new OnGlobe(row),
         () -> GeodesicShape.ofEdges(shape(row, box)),
@@ -89,7 +89,7 @@ public record DerivedData(Segment segment, DerivedDataCache cache) {
     Outline outline =
         segment.form(row) != SpatialForm.ORDINARY || segment.shapeBytes(row) < LEAST_BYTES_TO_KEEP
             ? null
-            : cache.value(segment, new Outlined(row), () -> outline(row), Outline::heapBytes);
+            : cache.rowValue(segment, new Outlined(row), () -> outline(row), Outline::heapBytes);
     return outline == null
         ? null
         : new OutlinedShape(outline, Suppliers.memoize(() -> geometry(row)));

@@ -1,17 +1,9 @@
 package org.geoquilt.operator.memory;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.MapMaker;
-import com.google.common.primitives.Ints;
-import java.lang.ref.Reference;
-import java.lang.ref.WeakReference;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,10 +11,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.geoquilt.operator.memory.CachedSegment.IndexKey;
+import org.geoquilt.operator.memory.CachedSegment.ValueKey;
+import org.geoquilt.operator.memory.ValueTiers.Value;
 import org.geoquilt.storage.Segment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +28,9 @@ import org.slf4j.LoggerFactory;
  * of it may go at any moment. Thread-safe. See journal/derived-data-cache.md.
  *
  * <p>Indexes come first, under admission control: only an idle one is evicted, so those in use
- * cannot push each other out in turn. Next come the values that scans have {@linkplain #keepPaid
- * paid for}, under LRU. Other values have the rest, under W-TinyLFU. All values are held softly, so
- * that they give way to a query that needs the heap.
+ * cannot push each other out in turn. Values have the rest, in {@link ValueTiers}. Nothing dear
+ * that is in use is evicted while the cache has anything of a closed segment, or an idle index. So
+ * what was asked for in the past does not make today's queries slower.
  */
 public final class DerivedDataCache {
   /** Of their part of the budget, what indexes may fill: unasked, with large blocks, and at all. */
@@ -43,20 +39,17 @@ public final class DerivedDataCache {
   private static final double LARGE_BLOCK_SHARE = 0.7;
   private static final double INDEX_SHARE = 0.9;
 
-  /** Of what the indexes leave, the share that paid values may fill. */
-  private static final double PAID_SHARE = 0.75;
-
   private static final Duration REPORT_PAUSE = Duration.ofMinutes(1);
   private static final Logger LOG = LoggerFactory.getLogger(DerivedDataCache.class);
 
   /** Reading a smaller block back from disk costs about as much as reading a large one. */
   private static final int SMALL_BLOCK_BYTES = 1024;
 
-  /** For a key, a soft reference and the map's node. */
-  private static final int ENTRY_BYTES = 192;
-
-  /** Under a feed most indexes live for under a second, so making so many starts a sweep. */
-  private static final int INDEXES_A_SWEEP = 1024;
+  /**
+   * Under a feed most segments are merged away within a second. So closed ones are looked for as
+   * new ones come, and each new one pays for a look at so many.
+   */
+  private static final int LOOKS_A_SEGMENT = 16;
 
   /** Where a block of an index is kept. */
   public enum Tier {
@@ -69,7 +62,7 @@ public final class DerivedDataCache {
   public abstract static class Index {
     private volatile long heapBytes;
     private volatile long lastUsed;
-    private volatile List<Reference<Segment>> segments = List.of();
+    private volatile IndexKey key;
 
     protected abstract long diskBytes();
 
@@ -79,204 +72,226 @@ public final class DerivedDataCache {
   /** An index, with the segments that it is of. */
   public record PairIndex(Segment one, Segment other, Index index) {}
 
-  private record Key(Object segment, Object what) {}
-
-  private record Value(Object value, long bytes) {}
-
   private final long heapLimit;
   private final long indexLimit;
   private final long diskLimit;
   private final long idleNanos;
-  private final AtomicInteger madeSinceSweep = new AtomicInteger();
-  private final Cache<Key, Value> values;
-  private final LruValues<Key> paid = new LruValues<>();
-  private final AtomicLong evictedValues = new AtomicLong();
-  private volatile long reportedEvictions;
-  private volatile long reportedAt = System.nanoTime();
-  private final Map<Segment, Object> identities = weakMap();
-  private final Map<Segment, Map<Segment, Map<Object, Index>>> indexesByPair = weakMap();
-  private final Set<Index> indexes = Collections.newSetFromMap(weakMap());
+  private final LongSupplier clock;
+  private final ValueTiers values;
+  private final Map<Segment, CachedSegment> identities = new MapMaker().weakKeys().makeMap();
 
-  /**
-   * At least what the indexes take of the heap, so that they need be added up only near a limit.
-   * Until then it counts those that have gone too. Guarded by this.
-   */
-  private long indexBytesBound;
+  /** The segments of which it may have anything. One is added after what it has, never before. */
+  private final Set<CachedSegment> segments = ConcurrentHashMap.newKeySet();
+
+  private final AtomicInteger newSegments = new AtomicInteger();
+  private final Set<Index> indexes = ConcurrentHashMap.newKeySet();
+
+  /** What the indexes take of the heap. It is changed only under this object's lock. */
+  private volatile long indexBytes;
+
+  private volatile long reportedEvictions;
+  private volatile long reportedAt;
 
   public DerivedDataCache(long heapLimit, long diskLimit, Duration idle) {
-    this(heapLimit, heapLimit, diskLimit, idle);
+    this(heapLimit, heapLimit, diskLimit, idle, System::nanoTime);
   }
 
   /** Indexes may use only a part of the heap's limit, since they do not give way to queries. */
-  DerivedDataCache(long heapLimit, long indexLimit, long diskLimit, Duration idle) {
+  DerivedDataCache(
+      long heapLimit, long indexLimit, long diskLimit, Duration idle, LongSupplier clock) {
     this.heapLimit = heapLimit;
     this.indexLimit = indexLimit;
     this.diskLimit = diskLimit;
+    this.clock = clock;
     idleNanos = idle.toNanos();
-    values =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .softValues()
-            .maximumWeight(heapLimit)
-            .<Key, Value>weigher((_, value) -> Ints.saturatedCast(ENTRY_BYTES + value.bytes))
-            .evictionListener((_, _, _) -> evictedValues.incrementAndGet())
-            .build();
-  }
-
-  private static <K, V> Map<K, V> weakMap() {
-    return new MapMaker().weakKeys().makeMap();
+    reportedAt = clock.getAsLong();
+    values = new ValueTiers(heapLimit, idleNanos, clock);
   }
 
   /** Stands for a segment in a key, which must not keep the segment alive. */
   public Object identity(Segment segment) {
-    return identities.computeIfAbsent(segment, _ -> new Object());
+    return cached(segment);
+  }
+
+  private CachedSegment cached(Segment segment) {
+    return identities.computeIfAbsent(segment, CachedSegment::new);
+  }
+
+  private ValueKey key(Segment segment, Object what) {
+    return new ValueKey(cached(segment), what);
   }
 
   /** Takes no lock while it makes the value, which may wait for another worker. */
   @SuppressWarnings("unchecked") // Equal keys come with the same type.
   public <V> V value(Segment segment, Object what, Supplier<V> make, ToLongFunction<V> bytes) {
-    Key key = new Key(identity(segment), what);
-    Value known = values.getIfPresent(key);
-    if (known != null) {
-      return (V) known.value;
+    ValueKey key = key(segment, what);
+    Value value = values.get(key);
+    if (value == null) {
+      value = made(make, bytes);
+      values.put(key, value);
+      register(key.segment());
     }
+    return (V) value.value();
+  }
+
+  /**
+   * The same for a value of one row, such as its prepared shape. Those are many, and each is soon
+   * made again, so they get only the room that is left.
+   */
+  @SuppressWarnings("unchecked") // Equal keys come with the same type.
+  public <V> V rowValue(Segment segment, Object what, Supplier<V> make, ToLongFunction<V> bytes) {
+    ValueKey key = key(segment, what);
+    Value value = values.getOther(key);
+    if (value == null) {
+      value = made(make, bytes);
+      values.putOther(key, value);
+      register(key.segment());
+    }
+    return (V) value.value();
+  }
+
+  private static <V> Value made(Supplier<V> make, ToLongFunction<V> bytes) {
     V made = make.get();
-    values.put(key, new Value(made, made == null ? 0 : bytes.applyAsLong(made)));
-    return made;
+    return new Value(made, made == null ? 0 : bytes.applyAsLong(made));
   }
 
   /** Replaces a {@link #value}, or counts one anew that has grown. */
   public void put(Segment segment, Object what, Object value, long bytes) {
-    values.put(new Key(identity(segment), what), new Value(value, bytes));
+    ValueKey key = key(segment, what);
+    values.put(key, new Value(value, bytes));
+    register(key.segment());
   }
 
-  /**
-   * Keeps a value that was dear to build. W-TinyLFU would often refuse it, since a new key has been
-   * asked for less often than the prepared shapes that it would evict.
-   */
-  public synchronized void keepPaid(Segment segment, Object what, Object value, long bytes) {
-    paid.put(new Key(identity(segment), what), value, ENTRY_BYTES + bytes, paidLimit());
-    divideRoom();
+  /** Keeps a value that was dear to build, and that no cheaper one may displace. */
+  public void keepPaid(Segment segment, Object what, Object value, long bytes) {
+    ValueKey key = key(segment, what);
+    spareUsedValues(bytes);
+    values.putPaid(key, value, bytes);
+    register(key.segment());
   }
 
   /** Returns what {@link #keepPaid} was given, or null if the cache does not have it. */
   public <V> V paid(Segment segment, Object what, Class<V> type) {
-    return type.cast(paid.get(new Key(identity(segment), what)));
+    return type.cast(values.getPaid(key(segment, what)));
   }
 
   /** Notes that guesses may have paid for the present values, and no query may want them. */
   public void beginProbation() {
-    paid.beginProbation();
+    values.beginProbation();
   }
 
   /** Drops the paid values that have not been used since {@link #beginProbation}. */
-  public synchronized void endProbation() {
-    paid.endProbation();
-    divideRoom();
-  }
-
-  private long paidLimit() {
-    return (long) (PAID_SHARE * (heapLimit - indexBytesBound));
-  }
-
-  private void divideRoom() {
-    paid.trimTo(paidLimit());
-    values.policy().eviction().orElseThrow().setMaximum(heapLimit - indexBytesBound - paid.bytes());
+  public void endProbation() {
+    values.endProbation();
   }
 
   public void remove(Segment segment, Object what) {
-    Key key = new Key(identity(segment), what);
-    values.invalidate(key);
-    paid.remove(key);
+    values.remove(key(segment, what));
+  }
+
+  /** Makes room for so many bytes from what nobody uses, if paid values in use would have to go. */
+  private void spareUsedValues(long bytes) {
+    if (values.wouldEvictUsed(bytes)) {
+      dropClosed();
+      boolean hasEvicted = true;
+      while (hasEvicted && values.wouldEvictUsed(bytes)) {
+        hasEvicted = evictIdlest(index -> index.heapBytes);
+      }
+    }
   }
 
   /** Marks it as in use. It goes when either segment does, so it must not refer to them. */
   public Index index(Segment one, Segment other, Object what, Supplier<Index> empty) {
-    Index index =
-        indexesByPair
-            .computeIfAbsent(one, _ -> weakMap())
-            .computeIfAbsent(other, _ -> new ConcurrentHashMap<>())
-            .computeIfAbsent(
-                what,
-                _ -> {
-                  Index made = empty.get();
-                  made.segments = List.of(new WeakReference<>(one), new WeakReference<>(other));
-                  return made;
-                });
-    index.lastUsed = System.nanoTime();
-    // Adding takes a lock, even if the index is there already.
-    if (!indexes.contains(index)) {
-      indexes.add(index);
-      if (madeSinceSweep.incrementAndGet() > Math.max(INDEXES_A_SWEEP, indexes.size() / 2)) {
-        sweep();
-      }
+    IndexKey key = new IndexKey(cached(one), cached(other), what);
+    Index index = key.one().indexes.get(key);
+    if (index == null) {
+      index = add(key, empty.get());
     }
+    index.lastUsed = clock.getAsLong();
     return index;
+  }
+
+  private Index add(IndexKey key, Index made) {
+    made.key = key;
+    made.lastUsed = clock.getAsLong();
+    synchronized (this) {
+      Index rival = key.one().indexes.get(key);
+      if (rival != null) {
+        return rival;
+      }
+      indexes.add(made);
+      key.other().indexes.put(key, made);
+      key.one().indexes.put(key, made);
+    }
+    register(key.one());
+    register(key.other());
+    return made;
   }
 
   /** Returns the indexes that have one of these segments on either side. */
   public List<PairIndex> indexesOf(Collection<Segment> some) {
-    List<PairIndex> found = new ArrayList<>();
-    indexesByPair.forEach(
-        (one, others) -> {
-          for (Segment other : some.contains(one) ? others.keySet() : some) {
-            for (Index index : others.getOrDefault(other, Map.of()).values()) {
-              found.add(new PairIndex(one, other, index));
-            }
-          }
-        });
-    return found;
+    return some.stream()
+        .flatMap(segment -> cached(segment).indexes.values().stream())
+        .distinct()
+        .map(index -> new PairIndex(index.key.one().segment(), index.key.other().segment(), index))
+        .filter(pair -> pair.one != null && pair.other != null)
+        .toList();
+  }
+
+  private void register(CachedSegment segment) {
+    if (!segments.contains(segment)
+        && segments.add(segment)
+        && newSegments.incrementAndGet() > segments.size() / LOOKS_A_SEGMENT) {
+      dropClosed();
+    }
   }
 
   /**
    * Drops all that was derived from segments that are closed. Nothing else would close their
-   * indexes' files, and their values would be evicted only after others that are in use.
+   * indexes' files, and the sooner their values go, the less often the collector copies them.
    */
-  public void sweep() {
-    madeSinceSweep.set(0);
-    for (Index index : List.copyOf(indexes)) {
-      if (index.segments.stream()
-          .map(Reference::get)
-          .anyMatch(each -> each == null || each.isClosed())) {
-        evict(index);
-        indexes.remove(index);
+  private void dropClosed() {
+    newSegments.set(0);
+    for (CachedSegment segment : segments.stream().filter(CachedSegment::isGone).toList()) {
+      if (segments.remove(segment)) {
+        segment.values.forEach(values::remove);
+        segment.indexes.values().forEach(this::drop);
       }
     }
-    indexesByPair.keySet().removeIf(Segment::isClosed);
-    indexesByPair.values().forEach(others -> others.keySet().removeIf(Segment::isClosed));
-    Set<Object> gone = new HashSet<>();
-    values.asMap().keySet().forEach(key -> gone.add(key.segment));
-    Set<Object> open = new HashSet<>();
+  }
+
+  private void drop(Index index) {
     synchronized (this) {
-      identities.forEach(
-          (segment, identity) -> {
-            if (!segment.isClosed()) {
-              open.add(identity);
-            }
-          });
-      paid.removeIf(key -> !open.contains(key.segment));
-      recount();
-      divideRoom();
+      indexes.remove(index);
+      index.key.one().indexes.remove(index.key, index);
+      index.key.other().indexes.remove(index.key, index);
     }
-    gone.removeAll(open);
-    values.asMap().keySet().removeIf(key -> gone.contains(key.segment));
+    evict(index);
+  }
+
+  /** Frees what nobody needs, which also happens as new segments and values come. */
+  public void sweep() {
+    dropClosed();
+    spareUsedValues(0);
+    values.sweep();
     reportEvictions();
   }
 
   /** An operator learns from this line that a larger heap would spare work. */
   private void reportEvictions() {
-    long evictions = paid.evictions() + evictedValues.get();
-    if (evictions > reportedEvictions && System.nanoTime() - reportedAt > REPORT_PAUSE.toNanos()) {
+    long evictions = values.evictedPaid.get() + values.evictedOthers.get();
+    long now = clock.getAsLong();
+    if (evictions > reportedEvictions && now - reportedAt > REPORT_PAUSE.toNanos()) {
       reportedEvictions = evictions;
-      reportedAt = System.nanoTime();
+      reportedAt = now;
       LOG.info(
           "derived data takes {} MiB: join indexes {}, rollups and other indexes {}."
               + " It has evicted {} of the latter, and {} smaller values",
           bytes() >> 20,
-          indexBytes() >> 20,
-          paid.bytes() >> 20,
-          paid.evictions(),
-          evictedValues.get());
+          indexBytes >> 20,
+          values.paidBytes() >> 20,
+          values.evictedPaid,
+          values.evictedOthers);
     }
   }
 
@@ -284,7 +299,7 @@ public final class DerivedDataCache {
    * Empties the idle indexes that take disk for unwanted segments. Only then are those asked for.
    */
   public void evictSpilled(Supplier<Predicate<Segment>> unwanted) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     List<Index> idle =
         indexes.stream()
             .filter(index -> now - index.lastUsed >= idleNanos && index.diskBytes() > 0)
@@ -293,8 +308,8 @@ public final class DerivedDataCache {
     idle.stream()
         .filter(
             index ->
-                index.segments.stream()
-                    .map(Reference::get)
+                Stream.of(index.key.one(), index.key.other())
+                    .map(CachedSegment::segment)
                     .filter(Objects::nonNull)
                     .anyMatch(isUnwanted))
         .forEach(this::evict);
@@ -313,74 +328,69 @@ public final class DerivedDataCache {
 
   /** Whether a block may be built that no query has asked for. */
   public boolean hasRoomToSpare() {
-    return indexesTakeAtMost((long) (PREBUILT_SHARE * indexLimit) - 1);
+    return indexBytes < (long) (PREBUILT_SHARE * indexLimit) && values.hasRoomToSpare();
   }
 
   /** Has an index store so many bytes on the heap, and counts them, unless they do not fit. */
-  public synchronized boolean admit(Index index, int bytes, Runnable store) {
-    if (!indexesTakeAtMost((long) (INDEX_SHARE * indexLimit) - bytes)) {
-      return false;
+  public boolean admit(Index index, int bytes, Runnable store) {
+    spareUsedValues(bytes);
+    synchronized (this) {
+      if (indexBytes + bytes > (long) (INDEX_SHARE * indexLimit) || !indexes.contains(index)) {
+        return false;
+      }
+      count(index, bytes);
+      store.run();
+      return true;
     }
-    indexBytesBound += bytes;
-    divideRoom();
+  }
+
+  private synchronized void count(Index index, long bytes) {
     index.heapBytes += bytes;
-    store.run();
-    return true;
+    indexBytes += bytes;
+    values.resize(heapLimit - indexBytes);
   }
 
   private boolean makeRoomOnHeap(int bytes, double share) {
     long limit = (long) (share * indexLimit) - bytes;
-    return indexesTakeAtMost(limit) || makeRoom(index -> index.heapBytes, limit);
-  }
-
-  private synchronized boolean indexesTakeAtMost(long limit) {
-    if (indexBytesBound > limit) {
-      recount();
-    }
-    return indexBytesBound <= limit;
-  }
-
-  private synchronized void recount() {
-    indexBytesBound = indexBytes();
+    return indexBytes <= limit || makeRoom(index -> index.heapBytes, limit);
   }
 
   private boolean makeRoom(ToLongFunction<Index> taken, long limit) {
-    while (total(taken) > limit) {
-      long now = System.nanoTime();
-      Optional<Index> idlest =
-          indexes.stream()
-              .filter(index -> now - index.lastUsed >= idleNanos && taken.applyAsLong(index) > 0)
-              .max(Comparator.comparingLong(index -> now - index.lastUsed));
-      if (idlest.isEmpty()) {
+    dropClosed();
+    while (indexes.stream().mapToLong(taken).sum() > limit) {
+      if (!evictIdlest(taken)) {
         return false;
       }
-      evict(idlest.get());
     }
     return true;
+  }
+
+  /** Returns false if no idle index takes anything. */
+  private boolean evictIdlest(ToLongFunction<Index> taken) {
+    long now = clock.getAsLong();
+    Optional<Index> idlest =
+        indexes.stream()
+            .filter(index -> now - index.lastUsed >= idleNanos && taken.applyAsLong(index) > 0)
+            .max(Comparator.comparingLong(index -> now - index.lastUsed));
+    idlest.ifPresent(this::evict);
+    return idlest.isPresent();
   }
 
   /** In this order, a block that is admitted meanwhile may count in vain, but never escapes. */
   private void evict(Index index) {
     synchronized (this) {
-      index.heapBytes = 0;
+      count(index, -index.heapBytes);
     }
     index.clear();
   }
 
-  private long total(ToLongFunction<Index> taken) {
-    return indexes.stream().mapToLong(taken).sum();
-  }
-
   /** What indexes take of the heap. */
   public long indexBytes() {
-    return total(index -> index.heapBytes);
+    return indexBytes;
   }
 
   /** What everything takes of the heap. */
   public synchronized long bytes() {
-    values.cleanUp();
-    return indexBytes()
-        + paid.bytes()
-        + values.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+    return indexBytes + values.bytes();
   }
 }

@@ -76,7 +76,8 @@ public final class MemoryBudget {
     return ofNode(
         bytes,
         spillDirectory,
-        new DerivedDataCache(bytes / 4 * 3, bytes / 2, bytes * 16, Duration.ofMinutes(1)));
+        new DerivedDataCache(
+            bytes / 4 * 3, bytes / 2, bytes * 16, Duration.ofMinutes(1), System::nanoTime));
   }
 
   public static MemoryBudget ofNode(long bytes, Volume spillDirectory, DerivedDataCache cache) {
