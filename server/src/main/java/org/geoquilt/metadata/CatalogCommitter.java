@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -176,11 +177,20 @@ record CatalogCommitter(
     alongside.add(new StoreOperation.Delete(lease.path(), StoreOperation.ANY));
     Optional<Lease> nextLease = next.map(Leases.Draft::lease);
     try {
-      if (commit.send(lease, alongside).isEmpty()) {
+      Optional<Snapshot> committed = commit.send(lease, alongside);
+      if (committed.isEmpty()) {
         return Optional.empty();
       }
       lease.markEnded();
-      return Optional.of(new CommitOutcome(commit.version(), nextLease));
+      var step =
+          new CommitState.Step(
+              state.head(),
+              state.head().replacedBy(commit.root()),
+              committed.get(),
+              nextLease.map(
+                  opened -> state.counter().replacedBy(CatalogEntries.scalar(opened.endOfIds()))),
+              requests.values().stream().map(LoadRequest::label).filter(Objects::nonNull).toList());
+      return Optional.of(new CommitOutcome(nextLease, step));
     } catch (RuntimeException | VirtualMachineError failure) {
       // The transaction may have opened it all the same.
       nextLease.ifPresent(Lease::close);

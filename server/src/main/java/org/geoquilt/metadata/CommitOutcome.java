@@ -4,8 +4,14 @@ import java.util.Optional;
 import org.geoquilt.metadata.lease.Lease;
 
 /**
- * The version that some loads have committed as.
+ * What a commit of some loads has led to.
  *
  * @param nextLease a lease that the same transaction has opened for an epoch. The caller closes it
+ * @param step how the commit has changed the state that it followed
  */
-public record CommitOutcome(long version, Optional<Lease> nextLease) {}
+public record CommitOutcome(Optional<Lease> nextLease, CommitState.Step step) {
+  /** Returns the version that the loads have committed as. */
+  public long version() {
+    return step.snapshot().version();
+  }
+}

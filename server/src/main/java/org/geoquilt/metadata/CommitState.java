@@ -20,7 +20,8 @@ import org.geoquilt.metadata.zookeeper.MetadataStore;
 /**
  * All that a commit of loads needs of the catalog, read in one round trip. The head is read first.
  * Whoever revokes the token or records a label rewrites the head too, so a commit that follows this
- * very head knows that both are still as they were read.
+ * very head knows that both are still as they were read. A committer can so bring a state past its
+ * own commits without reading again; see {@link #after}.
  */
 public final class CommitState {
   private static final List<String> PATHS =
@@ -31,8 +32,22 @@ public final class CommitState {
           CatalogSpace.CROWDED,
           CommitPriority.PATH);
 
-  private final Map<String, Optional<MetadataStore.Entry>> stored = new HashMap<>();
+  /**
+   * All that one commit has changed of a state.
+   *
+   * @param counter is empty if the commit took no ids, and so does not know the counter
+   * @param labels those of its loads
+   */
+  public record Step(
+      CatalogEntries.Read<CatalogProto.Root> followed,
+      CatalogEntries.Read<CatalogProto.Root> head,
+      Snapshot snapshot,
+      Optional<CatalogEntries.Read<CatalogProto.Scalar>> counter,
+      List<String> labels) {}
+
+  private final Map<String, Optional<MetadataStore.Entry>> stored;
   private final CatalogEntries.Read<CatalogProto.Root> head;
+  private final CatalogEntries.Read<CatalogProto.Scalar> counter;
   private final Snapshot snapshot;
   private final LabelLookup labels;
 
@@ -42,6 +57,7 @@ public final class CommitState {
       LoadRecords loads,
       List<String> wanted,
       List<CommitFence.Ticket> tickets) {
+    stored = new HashMap<>();
     List<String> own =
         Stream.concat(PATHS.stream(), tickets.stream().map(CommitState::pathOfSeen).distinct())
             .toList();
@@ -53,6 +69,31 @@ public final class CommitState {
             decode(CatalogEntries.HEAD, CatalogProto.Root.parser())
                 .orElseThrow(VersionReader::noCatalog));
     snapshot = versions.load(head.value()).snapshot();
+    counter = decode(CatalogEntries.IDS, CatalogProto.Scalar.parser()).orElseThrow();
+  }
+
+  private CommitState(CommitState before, Step step, LabelLookup labels) {
+    stored = before.stored;
+    head = step.head();
+    counter = step.counter().orElse(before.counter);
+    snapshot = step.snapshot();
+    this.labels = labels;
+  }
+
+  /**
+   * Returns the state after a commit of this node's. It returns this one unchanged if the commit
+   * has followed another head, or has recorded a label or a producer that this one has looked up.
+   */
+  public CommitState after(Step step) {
+    return head.equals(step.followed()) && step.labels().stream().noneMatch(labels::isChangedBy)
+        ? new CommitState(this, step, labels)
+        : this;
+  }
+
+  /** Returns the same state, which has looked up no label. */
+  public CommitState withoutLabels() {
+    Step none = new Step(head, head, snapshot, Optional.empty(), List.of());
+    return new CommitState(this, none, labels.emptied());
   }
 
   private List<Optional<MetadataStore.Entry>> readBefore(
@@ -85,7 +126,7 @@ public final class CommitState {
   }
 
   CatalogEntries.Read<CatalogProto.Scalar> counter() {
-    return decode(CatalogEntries.IDS, CatalogProto.Scalar.parser()).orElseThrow();
+    return counter;
   }
 
   boolean isCrowded() {
@@ -110,12 +151,16 @@ public final class CommitState {
    * clients for a moment before a forced recovery is recorded, so the timeline alone cannot tell.
    */
   public boolean follows(CommitFence.Ticket ticket) {
-    return ticket.timeline() == snapshot.timeline()
-        && ticket.after() <= snapshot.version()
+    return seemsToFollow(ticket)
         && (ticket.author() == 0
             || decode(pathOfSeen(ticket), CatalogProto.Root.parser())
                 .map(stored -> stored.value().getAuthor() == ticket.author())
                 .orElse(true));
+  }
+
+  /** Says the same by the numbers alone, and so also of a ticket that it was not read for. */
+  public boolean seemsToFollow(CommitFence.Ticket ticket) {
+    return ticket.timeline() == snapshot.timeline() && ticket.after() <= snapshot.version();
   }
 
   public boolean isPriorityClaimed() {

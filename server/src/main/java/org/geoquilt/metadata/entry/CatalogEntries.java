@@ -79,7 +79,12 @@ public record CatalogEntries(MetadataStore store) {
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(40);
 
   /** A record, and the revision of its entry. */
-  public record Read<T>(T value, int revision) {}
+  public record Read<T>(T value, int revision) {
+    /** Returns what a read would find after one replacement. */
+    public Read<T> replacedBy(T next) {
+      return new Read<>(next, StoreOperation.revisionAfter(revision));
+    }
+  }
 
   public static String path(String directory, Object name) {
     return directory + "/" + name;

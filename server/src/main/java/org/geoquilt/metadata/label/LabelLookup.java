@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.geoquilt.metadata.entry.CatalogEntries;
 import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.proto.CatalogProto;
@@ -33,9 +34,7 @@ public final class LabelLookup {
     this.producers = producers;
     List<String> paths = new ArrayList<>();
     for (String label : labels) {
-      paths.add(LoadRecords.labelPath(label));
-      ProducerLabel.parse(label)
-          .ifPresent(numbered -> paths.add(ProducerRecords.path(numbered.producer())));
+      pathsOf(label).forEach(paths::add);
     }
     if (paths.size() > labels.size()) {
       paths.add(ProducerRecords.DIRECTORY);
@@ -45,6 +44,25 @@ public final class LabelLookup {
       paths.add(LabelArchive.SIZE);
     }
     Streams.forEachPair(paths.stream(), reader.apply(paths).stream(), stored::put);
+  }
+
+  /** Returns the entries that may record a label. */
+  private static Stream<String> pathsOf(String label) {
+    return Stream.concat(
+        Stream.of(LoadRecords.labelPath(label)),
+        ProducerLabel.parse(label)
+            .map(numbered -> ProducerRecords.path(numbered.producer()))
+            .stream());
+  }
+
+  /** Whether a commit of this label would change what it has read. */
+  public boolean isChangedBy(String label) {
+    return pathsOf(label).anyMatch(stored::containsKey);
+  }
+
+  /** Returns a lookup of no labels. */
+  public LabelLookup emptied() {
+    return new LabelLookup(entries, archive, producers, List.of(), _ -> List.of());
   }
 
   /**

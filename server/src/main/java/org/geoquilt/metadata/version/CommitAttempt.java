@@ -56,6 +56,11 @@ public final class CommitAttempt {
     return writer.version().number();
   }
 
+  /** Returns what it makes the head. */
+  public CatalogProto.Root root() {
+    return writer.root();
+  }
+
   /** The new snapshot, or nothing if it was refused; 08007 if there is no telling. */
   public Optional<Snapshot> send(Lease lease, List<StoreOperation> alongside) {
     return send(lease::noteLostCommit, alongside);

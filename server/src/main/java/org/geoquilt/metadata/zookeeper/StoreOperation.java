@@ -8,6 +8,11 @@ public sealed interface StoreOperation {
    */
   int ANY = -1;
 
+  /** Returns the revision that an entry has after it was replaced. It is never {@link #ANY}. */
+  static int revisionAfter(int revision) {
+    return revision + 1 == ANY ? 0 : revision + 1;
+  }
+
   String path();
 
   /** The entry must not exist. An ephemeral one is deleted when its writer's session ends. */

@@ -52,7 +52,7 @@ public final class CommitSchedule {
   /**
    * The clock counts nanoseconds.
    *
-   * @param background runs each epoch's wait for its workers
+   * @param background runs each epoch's wait for its workers, and its read of the catalog
    * @param onChange is told whenever a step may have become due
    */
   CommitSchedule(
@@ -117,7 +117,7 @@ public final class CommitSchedule {
 
   private Optional<Runnable> nextStep(long now) {
     turns.expire(now);
-    if (!turns.isAnyCommitting() && !replicated.isEmpty()) {
+    if (!turns.isAnyCommitting() && !replicated.isEmpty() && !beginsBeforeCommit(now)) {
       EpochRound round = replicated.remove();
       return Optional.of(() -> finish(round));
     }
@@ -134,6 +134,18 @@ public final class CommitSchedule {
       return Optional.of(() -> replicate(committer.begin(loads)));
     }
     return Optional.empty();
+  }
+
+  /**
+   * An epoch that is due replicates while the one before it commits. Several that are ready commit
+   * first, or their queue would never get shorter.
+   */
+  private boolean beginsBeforeCommit(long now) {
+    return replicated.size() == 1
+        && turns.isEmpty()
+        && !waiting.isEmpty()
+        && delayOfNextEpoch(now) == 0
+        && committer.hasForecast();
   }
 
   /** Leaves exactly those loads waiting that no turn holds back. */
@@ -173,14 +185,23 @@ public final class CommitSchedule {
   }
 
   private void replicate(EpochRound round) {
-    background.execute(
-        () -> {
-          round.replicate();
-          synchronized (this) {
-            replicated.add(round);
-          }
-          onChange.run();
-        });
+    List<Runnable> steps =
+        round.lacksState()
+            ? List.of(round::replicate, round::readAhead)
+            : List.of(round::replicate);
+    AtomicInteger unfinished = new AtomicInteger(steps.size());
+    for (Runnable step : steps) {
+      background.execute(
+          () -> {
+            step.run();
+            if (unfinished.decrementAndGet() == 0) {
+              synchronized (this) {
+                replicated.add(round);
+              }
+              onChange.run();
+            }
+          });
+    }
   }
 
   private void finish(EpochRound round) {

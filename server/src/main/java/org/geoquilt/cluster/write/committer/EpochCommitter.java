@@ -79,6 +79,7 @@ public final class EpochCommitter {
             new EpochValidator(),
             new EpochStatistics(),
             new SpareLeases(background),
+            new OwnCommits(clock.getAsLong()),
             new AtomicBoolean());
     yieldedAt = now();
   }
@@ -114,7 +115,7 @@ public final class EpochCommitter {
     unfinished.add(round);
     round.begin(inFlight);
     if (round.hasOpenedLease()) {
-      unfinished.forEach(EpochRound::noteOvertaken);
+      noteOvertaken();
     }
     if (round.admitted().isEmpty() && !inFlight.isEmpty()) {
       // They collide with loads in flight, and are due when one of those epochs ends.
@@ -144,6 +145,9 @@ public final class EpochCommitter {
   List<Submission> finish(EpochRound round) {
     boolean committed = round.commit(this::yieldToCutover);
     unfinished.remove(round);
+    if (!committed && !round.admitted().isEmpty()) {
+      shared.commits().dropForecast();
+    }
     if (round.hasMissedCatalog()) {
       // The spare leases may have ended with the same session.
       shared.spares().drop();
@@ -187,7 +191,17 @@ public final class EpochCommitter {
   /** Any other committer would have to wait as long, so the pause does not count as being stuck. */
   void noteYielding() {
     yieldedAt = now();
+    noteOvertaken();
+  }
+
+  private void noteOvertaken() {
     unfinished.forEach(EpochRound::noteOvertaken);
+    shared.commits().dropForecast();
+  }
+
+  /** Whether {@link #begin} will probably ask the catalog nothing. */
+  boolean hasForecast() {
+    return shared.commits().forecast(now()).isPresent();
   }
 
   /** Gives up the leases that are kept for later epochs. Whoever stops for a while must call it. */

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The work of an {@link EpochCommitter} for one epoch: it admits loads, replicates and commits
  * them, and gives them their verdicts. No step fails. A load that is left without a verdict has not
- * committed, and is put off until a later epoch. One thread at a time takes its steps.
+ * committed, and is put off until a later epoch. One thread at a time takes its steps, but for
+ * {@link #readAhead}.
  */
 final class EpochRound {
   private static final Logger LOG = LoggerFactory.getLogger(EpochRound.class);
@@ -60,6 +61,7 @@ final class EpochRound {
       EpochValidator validator,
       EpochStatistics statistics,
       SpareLeases spares,
+      OwnCommits commits,
       AtomicBoolean lacksCatalog) {}
 
   private final Shared shared;
@@ -71,6 +73,12 @@ final class EpochRound {
 
   /** The state against which the admitted loads were last checked. */
   private CommitState checked;
+
+  /** Whether its loads were admitted by a forecast, and so without a look at their labels. */
+  private boolean isForecast;
+
+  /** A state that was read for the admitted loads, and which its commit tries first. */
+  private volatile Optional<CommitState> read = Optional.empty();
 
   private int attempts;
   private Lease lease;
@@ -127,13 +135,48 @@ final class EpochRound {
     if (!loads.isEmpty()) {
       attempt(
           () -> {
-            admitted = admit(loads, inFlight, readAfterSenders(loads));
-            shared.lacksCatalog().set(false);
+            if (!tryAdmitByForecast(loads, inFlight)) {
+              admitted = admit(loads, inFlight, readAfterSenders(loads));
+              read = Optional.of(checked);
+              shared.lacksCatalog().set(false);
+            }
             event.admit = event.lap();
             if (!admitted.isEmpty()) {
               takeLease();
             }
           });
+    }
+  }
+
+  /** No load gets a verdict by a forecast, so the catalog is read if any seems unfit. */
+  private boolean tryAdmitByForecast(List<SmallLoad> loads, List<SmallLoad> inFlight) {
+    CommitState state = shared.commits().forecast(now()).orElse(null);
+    if (state == null
+        || !catalog.isNewestSeen(state.snapshot())
+        || !loads.stream().map(SmallLoad::ticket).allMatch(state::seemsToFollow)) {
+      return false;
+    }
+    EpochValidator.Decision decision =
+        shared.validator().decideWithoutLabels(loads, inFlight, state.snapshot(), state.token());
+    isForecast = decision.rejected().isEmpty();
+    if (isForecast) {
+      admitted = decision.admitted();
+      checked = state;
+    }
+    return isForecast;
+  }
+
+  /** Whether {@link #readAhead} has anything to do. */
+  boolean lacksState() {
+    return isForecast && !failed && !admitted.isEmpty();
+  }
+
+  /** Reads what its commit will need. It runs beside {@link #replicate}, and never fails. */
+  void readAhead() {
+    try {
+      read = Optional.of(read(admitted));
+    } catch (RuntimeException | VirtualMachineError failure) {
+      LOG.debug("the commit will have to read its state itself", failure);
     }
   }
 
@@ -259,6 +302,7 @@ final class EpochRound {
                           new CommitVerdict.Committed(version, epoch.firstRowIdsOf(each.load))));
           commit.nextLease().ifPresent(shared.spares()::add);
           epoch.reportTo(shared.validator());
+          shared.commits().add(checked, commit, now());
           epoch.close();
         });
     record();
@@ -279,13 +323,14 @@ final class EpochRound {
     isOvertaken = true;
   }
 
-  /** The state of the admission is tried first. If that is out of date, it costs an attempt. */
+  /** The state that it has read is tried first. If that is out of date, it costs an attempt. */
   private CommitState stateToFollow(Runnable yieldToCutover) {
     boolean isFirst = ++attempts == 1;
     CommitState state =
-        isFirst && !isOvertaken && catalog.isNewestSeen(checked.snapshot())
-            ? checked
-            : read(admitted);
+        read.filter(_ -> isFirst && !isOvertaken)
+            .map(shared.commits()::advance)
+            .filter(known -> catalog.isNewestSeen(known.snapshot()))
+            .orElseGet(() -> read(admitted));
     if (isFirst && state.isPriorityClaimed()) {
       yieldToCutover.run();
       return read(admitted);
@@ -295,9 +340,10 @@ final class EpochRound {
 
   /** This runs within the compare-and-set, and so decides. The first check only saves work. */
   private void requireStillFit(CommitState state) {
-    boolean sameHead = attempts == 1 && state.snapshot().version() == checked.snapshot().version();
-    boolean sameToken = state.token() == checked.token();
-    if (!(sameHead && sameToken) && admit(admitted, List.of(), state).size() < admitted.size()) {
+    if (!state.equals(checked) && admit(admitted, List.of(), state).size() < admitted.size()) {
+      if (isForecast) {
+        shared.commits().distrust(now());
+      }
       throw new PutOffException("another commit or a revoked token has made a load unfit");
     }
   }

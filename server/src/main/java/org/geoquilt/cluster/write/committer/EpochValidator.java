@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -76,6 +77,21 @@ final class EpochValidator {
       Snapshot head,
       long token,
       LabelLookup labels) {
+    return decideBy(loads, inFlight, head, token, request -> checkLabel(request, labels));
+  }
+
+  /** Decides as if no label had committed. */
+  Decision decideWithoutLabels(
+      List<SmallLoad> loads, List<SmallLoad> inFlight, Snapshot head, long token) {
+    return decideBy(loads, inFlight, head, token, _ -> Optional.empty());
+  }
+
+  private Decision decideBy(
+      List<SmallLoad> loads,
+      List<SmallLoad> inFlight,
+      Snapshot head,
+      long token,
+      Function<LoadRequest, Optional<CommitVerdict>> labelCheck) {
     Decision decision = new Decision(new ArrayList<>(), new LinkedHashMap<>());
     Set<Claim> taken = new HashSet<>();
     inFlight.stream()
@@ -85,7 +101,8 @@ final class EpochValidator {
       Optional<CommitVerdict> objection =
           load.ticket().token() != token
               ? Optional.of(new CommitVerdict.Fenced(token))
-              : checkLabel(load.request(), labels)
+              : labelCheck
+                  .apply(load.request())
                   .or(() -> checkSequences(load, head))
                   .or(
                       () ->
