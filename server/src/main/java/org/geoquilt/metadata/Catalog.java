@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -413,6 +414,14 @@ public final class Catalog implements AutoCloseable {
   /** Reads what loads with these labels and tickets are checked against. */
   public CommitState commitState(List<String> labels, List<CommitFence.Ticket> tickets) {
     return new CommitState(entries, versions, loads, labels, tickets);
+  }
+
+  /**
+   * Runs a check of rights on the newest version that this node has seen, if a commit may rely on
+   * that. It asks nothing.
+   */
+  public Optional<RightsBasis> presumeRights(Consumer<Snapshot> check) {
+    return RightsBasis.of(versions, users, check);
   }
 
   /** Whether this node has seen no later version. It asks nothing. */

@@ -169,6 +169,7 @@ record CatalogCommitter(
         new ArrayList<>(loads.store(commit.version(), requests, state.labels()));
     alongside.addAll(
         AuditLog.store(requests.values().stream().flatMap(each -> each.audit().stream()).toList()));
+    state.checkOfUsers().ifPresent(alongside::add);
     next.ifPresent(draft -> alongside.addAll(draft.steps()));
     if (change.restores()) {
       loads.producers().checkTakenBack(lease.id());

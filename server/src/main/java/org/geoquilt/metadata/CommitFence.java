@@ -34,8 +34,14 @@ public final class CommitFence {
    * @param after a version that the sender had seen before the attempt
    * @param author the random number that tells that version from any other of its number, or 0
    * @param timeline that of the snapshot on which the load began
+   * @param rights is empty if the load's rights need no further check
    */
-  public record Ticket(long id, long token, long after, long author, int timeline) {}
+  public record Ticket(
+      long id, long token, long after, long author, int timeline, Optional<RightsBasis> rights) {
+    public Ticket presuming(Optional<RightsBasis> basis) {
+      return new Ticket(id, token, after, author, timeline, basis);
+    }
+  }
 
   private final CatalogEntries entries;
   private final VersionReader versions;
@@ -57,7 +63,8 @@ public final class CommitFence {
         lastToken,
         seen.getVersion(),
         seen.getAuthor(),
-        timeline);
+        timeline,
+        Optional.empty());
   }
 
   /** Notes the token that a committer has reported, for the tickets to come. */

@@ -16,6 +16,7 @@ import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.version.VersionReader;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
+import org.geoquilt.metadata.zookeeper.StoreOperation;
 
 /**
  * All that a commit of loads needs of the catalog, read in one round trip. The head is read first.
@@ -30,7 +31,8 @@ public final class CommitState {
           CommitFence.PATH,
           CatalogEntries.IDS,
           CatalogSpace.CROWDED,
-          CommitPriority.PATH);
+          CommitPriority.PATH,
+          UserStore.STAMP);
 
   /**
    * All that one commit has changed of a state.
@@ -51,6 +53,9 @@ public final class CommitState {
   private final Snapshot snapshot;
   private final LabelLookup labels;
 
+  /** Whether any of the tickets that it was read for has a {@link RightsBasis}. */
+  private final boolean presumesRights;
+
   CommitState(
       CatalogEntries entries,
       VersionReader versions,
@@ -58,6 +63,7 @@ public final class CommitState {
       List<String> wanted,
       List<CommitFence.Ticket> tickets) {
     stored = new HashMap<>();
+    presumesRights = tickets.stream().anyMatch(ticket -> ticket.rights().isPresent());
     List<String> own =
         Stream.concat(PATHS.stream(), tickets.stream().map(CommitState::pathOfSeen).distinct())
             .toList();
@@ -74,6 +80,7 @@ public final class CommitState {
 
   private CommitState(CommitState before, Step step, LabelLookup labels) {
     stored = before.stored;
+    presumesRights = before.presumesRights;
     head = step.head();
     counter = step.counter().orElse(before.counter);
     snapshot = step.snapshot();
@@ -161,6 +168,24 @@ public final class CommitState {
   /** Says the same by the numbers alone, and so also of a ticket that it was not read for. */
   public boolean seemsToFollow(CommitFence.Ticket ticket) {
     return ticket.timeline() == snapshot.timeline() && ticket.after() <= snapshot.version();
+  }
+
+  /** Whether the rights that the ticket's sender has presumed, if any, are those of this state. */
+  public boolean upholdsRights(CommitFence.Ticket ticket) {
+    Optional<String> users = stored.get(UserStore.STAMP).map(UserStore::stampIn);
+    return ticket.rights().stream()
+        .allMatch(
+            basis ->
+                head.value().getDefinedAt() <= basis.version()
+                    && users.equals(Optional.of(basis.users())));
+  }
+
+  /** Users change without a new head, so a commit that relies on them needs a step of its own. */
+  Optional<StoreOperation> checkOfUsers() {
+    return stored
+        .get(UserStore.STAMP)
+        .filter(_ -> presumesRights)
+        .map(stamp -> new StoreOperation.Check(UserStore.STAMP, stamp.revision()));
   }
 
   public boolean isPriorityClaimed() {

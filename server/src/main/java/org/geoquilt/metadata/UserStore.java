@@ -58,7 +58,11 @@ public final class UserStore {
 
   private volatile Stamped copy = new Stamped("", new RoleGraph(Accounts.none()));
 
-  private record Stamped(String stamp, RoleGraph roles) {}
+  private record Stamped(String stamp, RoleGraph roles, long readNanos) {
+    Stamped(String stamp, RoleGraph roles) {
+      this(stamp, roles, System.nanoTime());
+    }
+  }
 
   UserStore(CatalogEntries entries, VersionReader versions, HeadAndStamp pinned) {
     this.entries = entries;
@@ -79,6 +83,13 @@ public final class UserStore {
   /** Returns for how long the copy may have missed a change, because the catalog gave no answer. */
   public Duration staleness() {
     return Duration.ofNanos(System.nanoTime() - confirmedNanos);
+  }
+
+  /** Returns the stamp of the copy, if there is one and it has not changed for so long. */
+  Optional<String> stampOlderThan(Duration age) {
+    return Optional.of(copy)
+        .filter(own -> !own.stamp.isEmpty() && System.nanoTime() - own.readNanos > age.toNanos())
+        .map(Stamped::stamp);
   }
 
   /** Does as {@link #refresh} after {@link Catalog#pin()}, which has read the stamp already. */
@@ -233,14 +244,17 @@ public final class UserStore {
         .isPresent();
   }
 
-  private static List<StoreOperation> operations(Optional<Integer> revision, Accounts next) {
+  private List<StoreOperation> operations(Optional<Integer> revision, Accounts next) {
     CatalogProto.AccountsStamp stamp =
         CatalogProto.AccountsStamp.newBuilder().setRandom(Secrets.random()).build();
     byte[] accounts = CatalogEntries.encode(AccountMessages.message(stamp.getRandom(), next));
     return revision.isPresent()
         ? List.of(
             new StoreOperation.Replace(ACCOUNTS, accounts, revision.get()),
-            new StoreOperation.Replace(STAMP, CatalogEntries.encode(stamp), StoreOperation.ANY))
+            new StoreOperation.Replace(
+                STAMP,
+                CatalogEntries.encode(stamp),
+                entries.store().read(STAMP).orElseThrow().revision()))
         : List.of(
             new StoreOperation.Create(ACCOUNTS, accounts, false),
             new StoreOperation.Create(STAMP, CatalogEntries.encode(stamp), false));

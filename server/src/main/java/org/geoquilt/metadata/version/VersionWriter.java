@@ -76,7 +76,8 @@ public final class VersionWriter {
     Map<Integer, CatalogPage> pages = new HashMap<>(base.pages());
     Set<Long> dropped = new HashSet<>();
     Set<Long> kept = new HashSet<>();
-    changedPages(base, next.namespace().changesSince(base.snapshot().namespace()))
+    List<Namespace.Change> changes = next.namespace().changesSince(base.snapshot().namespace());
+    changedPages(base, changes)
         .forEach(
             (page, objects) -> {
               Optional.ofNullable(pages.remove(page))
@@ -111,6 +112,10 @@ public final class VersionWriter {
             .setVersion(number)
             .setTimeline(base.root().getTimeline())
             .setRightsSince(base.snapshot().rightsSince())
+            .setDefinedAt(
+                changes.stream().allMatch(VersionWriter::isOfRows)
+                    ? base.root().getDefinedAt()
+                    : number)
             .setCommittedMicros(now())
             .addAllDropped(Sets.difference(dropped, kept));
     history.ifPresent(stored -> root.setHistory(stored.id()));
@@ -119,6 +124,15 @@ public final class VersionWriter {
     root.addAllRecent(Iterables.limit(recent, MOST_RECENT));
     version =
         CatalogVersion.of(storeRoot(root, pages, layout), next.namespace(), pages, layout, history);
+  }
+
+  private static boolean isOfRows(Namespace.Change change) {
+    return change.before() instanceof Table before
+        && change.after() instanceof Table after
+        && before.identity().equals(after.identity())
+        && before.rules().equals(after.rules())
+        && before.columnIds().equals(after.columnIds())
+        && Table.Definition.of(before).equals(Table.Definition.of(after));
   }
 
   /** Makes the pending parts of each table a change of the new version. */

@@ -8,10 +8,13 @@ import org.geoquilt.catalog.Relation;
 import org.geoquilt.catalog.Role;
 import org.geoquilt.cluster.lock.TransactionLocks;
 import org.geoquilt.cluster.write.load.Load;
+import org.geoquilt.cluster.write.load.RightsCheck;
 import org.geoquilt.cluster.write.search.LoadQueries;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.RightsBasis;
 import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.metadata.label.LoadRequest;
 import org.geoquilt.session.access.AccessControl;
@@ -20,7 +23,7 @@ import org.geoquilt.sql.tree.TableName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The kinds of commit. Each needs a request, which only the last check of rights hands out. */
+/** The kinds of commit. Each checks its transaction's rights a last time. */
 record TransactionCommit(
     GatewayServices services,
     AccessControl access,
@@ -28,6 +31,28 @@ record TransactionCommit(
     TransactionLabel label,
     TransactionAudit audit) {
   private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
+  private record LastCheck(Catalog catalog, AccessControl access, TransactionRights rights)
+      implements RightsCheck {
+    @Override
+    public void confirm() {
+      rights.checkAgain(access.latest());
+    }
+
+    @Override
+    public Optional<RightsBasis> presume() {
+      try {
+        return catalog.presumeRights(
+            known -> {
+              access.check();
+              rights.checkAgain(known);
+            });
+      } catch (SqlException _) {
+        // The right may have been granted again, so only the catalog can refuse it.
+        return Optional.empty();
+      }
+    }
+  }
 
   void ofUsers(UserChanges changes) {
     services.catalog().checkNotCommitted(authorize(_ -> Optional.empty()));
@@ -39,7 +64,8 @@ record TransactionCommit(
   }
 
   void ofLoad(Load load, LoadQueries queries, TransactionLocks locks) {
-    LoadRequest request = authorize(name -> oidOf(name, load));
+    load.checkRights(new LastCheck(services.catalog(), access, rights));
+    LoadRequest request = request(name -> oidOf(name, load));
     String name = request.label() == null ? "a load" : "load " + Quoting.forLog(request.label());
     try {
       if (!access.holds(Role.ADMINISTRATOR)) {
@@ -64,6 +90,10 @@ record TransactionCommit(
 
   private LoadRequest authorize(Function<TableName, Optional<Long>> oids) {
     rights.checkAgain(access.latest());
+    return request(oids);
+  }
+
+  private LoadRequest request(Function<TableName, Optional<Long>> oids) {
     return label.request(oids).withAudit(audit.events());
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -153,7 +154,9 @@ final class EpochRound {
     CommitState state = shared.commits().forecast(now()).orElse(null);
     if (state == null
         || !catalog.isNewestSeen(state.snapshot())
-        || !loads.stream().map(SmallLoad::ticket).allMatch(state::seemsToFollow)) {
+        || !loads.stream()
+            .map(SmallLoad::ticket)
+            .allMatch(ticket -> state.seemsToFollow(ticket) && state.upholdsRights(ticket))) {
       return false;
     }
     EpochValidator.Decision decision =
@@ -219,13 +222,13 @@ final class EpochRound {
       List<SmallLoad> loads, List<SmallLoad> inFlight, CommitState state) {
     List<SmallLoad> followed = new ArrayList<>();
     for (SmallLoad load : loads) {
-      if (state.follows(load.ticket())) {
-        followed.add(load);
+      CompletableFuture<CommitVerdict> verdict = byTicket.get(load.ticket().id()).verdict;
+      if (!state.follows(load.ticket())) {
+        verdict.complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
+      } else if (!state.upholdsRights(load.ticket())) {
+        verdict.complete(new CommitVerdict.RightsOutdated());
       } else {
-        byTicket
-            .get(load.ticket().id())
-            .verdict
-            .complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
+        followed.add(load);
       }
     }
     EpochValidator.Decision decision =

@@ -31,6 +31,9 @@ public sealed interface CommitVerdict {
   /** The committer does not know all that was written since the load's checks. */
   record Outdated() implements CommitVerdict {}
 
+  /** A definition or a user has changed since its rights were checked, so they must be again. */
+  record RightsOutdated() implements CommitVerdict {}
+
   /** The committer cannot reach the catalog. That is its own fault, and says nothing of others. */
   record CatalogMissed(Refused error) implements CommitVerdict {}
 

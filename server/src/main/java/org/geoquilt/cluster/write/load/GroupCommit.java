@@ -11,6 +11,7 @@ import org.geoquilt.cluster.write.search.RowSearch;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogSpace;
+import org.geoquilt.metadata.RightsBasis;
 import org.geoquilt.metadata.SnapshotPin;
 import org.geoquilt.metadata.label.LoadRecord;
 import org.geoquilt.metadata.label.LoadRequest;
@@ -41,6 +42,11 @@ public final class GroupCommit {
   private final WriteSet writes;
   private final PartSorters sorters;
   private final UniqueKeyCheck keys;
+  private RightsCheck rights = RightsCheck.NONE;
+
+  /** It is empty once the rights are confirmed. */
+  private Optional<RightsBasis> presumed = Optional.empty();
+
   private boolean mayBeVisible;
 
   GroupCommit(
@@ -62,6 +68,23 @@ public final class GroupCommit {
         && writes.isBlank()
         && keys.areAllChecked()
         && writes.reads().size() <= UnsortedRows.MAX_ROWS;
+  }
+
+  /** Checks the load's rights now, or leaves the last word on them to its epoch. */
+  void checkRights(RightsCheck check) {
+    rights = check;
+    presumed = isPossible() ? check.presume() : Optional.empty();
+    if (presumed.isEmpty()) {
+      check.confirm();
+    }
+  }
+
+  /** Must be called before the load commits in any other way than in an epoch. */
+  void confirmRights() {
+    if (presumed.isPresent()) {
+      rights.confirm();
+      presumed = Optional.empty();
+    }
   }
 
   boolean mayBeVisible() {
@@ -123,6 +146,7 @@ public final class GroupCommit {
         case CommitVerdict.CatalogMissed missed -> throw missed.error().toException();
         case CommitVerdict.InDoubt _ -> doubts++;
         case CommitVerdict.Fenced(long token) -> catalog.fence().learn(token);
+        case CommitVerdict.RightsOutdated _ -> confirmRights();
         case CommitVerdict.NoRoom _ -> catalog.space().awaitRoom(roomDeadline);
         case CommitVerdict.Outdated _ -> {
           outdated++;
@@ -182,7 +206,7 @@ public final class GroupCommit {
     List<SmallLoad.Edit> edits = edits(seen);
     long added = edits.stream().mapToLong(SmallLoad.Edit::addedRows).sum();
     return new SmallLoad(
-        catalog.fence().newTicket(writes.base().timeline()),
+        catalog.fence().newTicket(writes.base().timeline()).presuming(presumed),
         request.withRows(added),
         edits,
         origins,

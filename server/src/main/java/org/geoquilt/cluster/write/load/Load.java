@@ -455,6 +455,11 @@ public final class Load implements AutoCloseable {
     committer.checkRoom(check);
   }
 
+  /** Call it after the last write. It or the commit then throws if a right is gone. */
+  public void checkRights(RightsCheck check) {
+    group.checkRights(check);
+  }
+
   /** Returns the id of its lease. */
   public long id() {
     return lease.id();
@@ -491,6 +496,7 @@ public final class Load implements AutoCloseable {
 
   private LoadRecord commitAlone(LoadRequest request, LoadQueries queries) {
     WriteTimeline.noteRetry("Alone");
+    group.confirmRights();
     try (WriteStep.Span _ = WriteStep.OWN_COMMIT.begin()) {
       return committer.commit(request, queries);
     }
