@@ -30,6 +30,10 @@ public final class StatementKinds {
         && RequiredRoles.neededFor(statement, "").equals(Optional.of(Role.LOADER));
   }
 
+  static boolean changesRows(Statement statement) {
+    return statement instanceof Statement.Change || statement instanceof Statement.CopyFrom;
+  }
+
   /** Whether {@code system.queries} lists it as a write, in place of the queries that it runs. */
   public static boolean isListedAsWrite(Statement statement) {
     return statement instanceof Statement.Change

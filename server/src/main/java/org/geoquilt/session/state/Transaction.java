@@ -118,15 +118,17 @@ public final class Transaction implements AutoCloseable {
   public void beginStatement(Statement statement) {
     soleCommand.admit(statement);
     begunLoad().ifPresent(Load::beginStatement);
+    boolean isFirstWrite = !hasOwnSnapshot() && StatementKinds.changesRows(statement);
+    if (!isRepeatable()) {
+      snapshots.outdate();
+    }
     if (StatementKinds.writes(statement)) {
-      label.checkCanWrite();
+      // A feed's load needs its label and its snapshot, and asks for both in one round trip.
+      label.checkCanWrite(isFirstWrite ? Optional.of(snapshots::current) : Optional.empty());
     }
     maySample = StatementKinds.maySample(statement) && !recoverable;
     if (deferredConflict != null && !maySample && !StatementKinds.endsTransaction(statement)) {
       throw deferredConflict;
-    }
-    if (!isRepeatable()) {
-      snapshots.outdate();
     }
   }
 

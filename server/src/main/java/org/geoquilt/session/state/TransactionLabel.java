@@ -1,5 +1,6 @@
 package org.geoquilt.session.state;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -7,7 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Role;
@@ -77,13 +81,15 @@ final class TransactionLabel {
 
   /** Fails with 23G01 if the label has committed, and with 55000 if a load under it has failed. */
   void checkCanWrite() {
+    checkCanWrite(Optional.empty());
+  }
+
+  /** Does the same. If it has to ask the catalog, this thread does other work meanwhile. */
+  void checkCanWrite(Optional<Runnable> meanwhile) {
     String label = name();
     Optional<String> failed = settings.failedLoadLabel();
     if (label != null && !label.equals(checked) && failed.orElse(label).equals(label)) {
-      LabelLookup found;
-      try (WriteStep.Span _ = WriteStep.LABEL.begin()) {
-        found = catalog.loadRecords().lookUpWithoutPin(label, user);
-      }
+      LabelLookup found = lookUp(label, meanwhile);
       found.committed(label).ifPresent(this::checkMayOwn);
       found.checkNotCommitted(label, user);
       lookup = found;
@@ -98,6 +104,21 @@ final class TransactionLabel {
           null);
     }
     checked = label;
+  }
+
+  private LabelLookup lookUp(String label, Optional<Runnable> meanwhile) {
+    try (WriteStep.Span _ = WriteStep.LABEL.begin()) {
+      Supplier<LabelLookup> lookUp = () -> catalog.loadRecords().lookUpWithoutPin(label, user);
+      if (meanwhile.isEmpty()) {
+        return lookUp.get();
+      }
+      var found = CompletableFuture.supplyAsync(lookUp, Thread::startVirtualThread);
+      meanwhile.get().run();
+      return found.join();
+    } catch (CompletionException failure) {
+      Throwables.throwIfUnchecked(failure.getCause());
+      throw failure;
+    }
   }
 
   /**
