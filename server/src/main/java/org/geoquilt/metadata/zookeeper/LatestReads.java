@@ -18,10 +18,16 @@ import org.geoquilt.metadata.zookeeper.MetadataStore.Reading;
  * mostly makes do with one round trip. Otherwise it reads nothing. Thread-safe.
  */
 final class LatestReads {
-  /** The pauses between reads double from this, and come to about 60 ms in all. */
-  private static final long FIRST_PAUSE = Duration.ofMillis(1).toNanos();
+  /** Each pause between two reads is this much longer than the last, up to the longest. */
+  private static final long PAUSE_STEP = Duration.ofMillis(1).toNanos() / 2;
 
-  private static final int MOST_READS = 7;
+  private static final long LONGEST_PAUSE = Duration.ofMillis(4).toNanos();
+
+  /**
+   * These take a quarter of a second or more. A write would queue behind the commit that they wait
+   * for, and make the node's other pins write too, so it is no help while a disk is merely slow.
+   */
+  private static final int MOST_READS = 64;
 
   /** So long after it last had to read, it expects that it will have to again. */
   private static final long BUSY_NANOS = Duration.ofMillis(250).toNanos();
@@ -59,7 +65,7 @@ final class LatestReads {
       if (reads == MOST_READS) {
         return Optional.empty();
       }
-      LockSupport.parkNanos((FIRST_PAUSE << (reads - 1)) - FIRST_PAUSE);
+      LockSupport.parkNanos(Math.min((reads - 1) * PAUSE_STEP, LONGEST_PAUSE));
       reading = reader.get();
     }
     return reading;
