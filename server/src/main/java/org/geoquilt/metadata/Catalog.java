@@ -38,6 +38,7 @@ import org.geoquilt.metadata.version.UpgradedParts;
 import org.geoquilt.metadata.version.VersionAges;
 import org.geoquilt.metadata.version.VersionLeaps;
 import org.geoquilt.metadata.version.VersionReader;
+import org.geoquilt.metadata.version.VersionTrimmer;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
 import org.geoquilt.storage.PartRef;
 import org.geoquilt.storage.layer.CatalogView;
@@ -531,7 +532,8 @@ public final class Catalog implements AutoCloseable {
     SnapshotPins.Pinned open = pins.anywhere(head);
     long limit = leaps().stepBack(head, spare);
     if (times.archive(limit, latest.history())) {
-      versions.forgetBefore(limit, copyPins.with(open)::includes, open.oldest());
+      new VersionTrimmer(entries, versions)
+          .forgetBefore(limit, copyPins.with(open)::includes, open.oldest());
     }
   }
 

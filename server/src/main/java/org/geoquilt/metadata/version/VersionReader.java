@@ -2,18 +2,15 @@ package org.geoquilt.metadata.version;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
-import com.google.common.collect.Sets;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,7 +30,6 @@ import org.geoquilt.metadata.entry.EntryFormat;
 import org.geoquilt.metadata.proto.CatalogProto;
 import org.geoquilt.metadata.version.ListChunking.Chunk;
 import org.geoquilt.metadata.zookeeper.MetadataStore;
-import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.storage.layer.Change;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
@@ -373,61 +369,5 @@ public final class VersionReader {
       }
       return Optional.empty();
     }
-  }
-
-  /**
-   * Deletes the versions before a limit that are not pinned, oldest first, and the chunks that only
-   * they use.
-   *
-   * @param oldestOpen the oldest snapshot of any transaction. After it, the first and the last
-   *     version of each layout stay, since the transaction may have sent its rows by any of them
-   */
-  public void forgetBefore(long limit, LongPredicate pinned, long oldestOpen) {
-    List<Long> numbers = entries.numbers(CatalogEntries.VERSIONS);
-    CatalogProto.Root kept = null;
-    for (int at = 0; at + 1 < numbers.size() && numbers.get(at) < limit; at++) {
-      CatalogProto.Root root = root(numbers.get(at)).orElse(null);
-      CatalogProto.Root next = root(numbers.get(at + 1)).orElse(null);
-      if (root == null || next == null) {
-        return;
-      }
-      if (pinned.test(root.getVersion())
-          || (kept != null
-              && root.getVersion() > oldestOpen
-              && (kept.getLayout() != root.getLayout() || root.getLayout() != next.getLayout()))) {
-        kept = root;
-      } else if (!forget(kept, root, next)) {
-        return;
-      }
-    }
-  }
-
-  /**
-   * A chunk is used by versions in a row, so by no other if by neither neighbour. Those must still
-   * be there, or two who each deleted one would both leave a chunk to the other.
-   */
-  private boolean forget(
-      CatalogProto.Root before, CatalogProto.Root root, CatalogProto.Root after) {
-    Set<Long> chunks = new HashSet<>(after.getDroppedList());
-    if (after.getVersion() != root.getVersion() + 1) {
-      chunks = new HashSet<>(Sets.difference(load(root).chunkIds(), load(after).chunkIds()));
-    }
-    List<StoreOperation> operations = new ArrayList<>();
-    if (before != null) {
-      chunks.removeAll(load(before).chunkIds());
-      operations.add(new StoreOperation.Check(pathOf(before), StoreOperation.ANY));
-    }
-    operations.add(new StoreOperation.Check(pathOf(after), StoreOperation.ANY));
-    operations.add(new StoreOperation.Delete(pathOf(root), StoreOperation.ANY));
-    for (long chunk : chunks) {
-      operations.add(
-          new StoreOperation.Delete(
-              CatalogEntries.path(CatalogEntries.CHUNKS, chunk), StoreOperation.ANY));
-    }
-    return entries.apply(operations);
-  }
-
-  private static String pathOf(CatalogProto.Root root) {
-    return CatalogEntries.path(CatalogEntries.VERSIONS, root.getVersion());
   }
 }
