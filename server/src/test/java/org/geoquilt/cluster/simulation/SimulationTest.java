@@ -32,6 +32,7 @@ class SimulationTest {
               "readers",
               "epochs of several loads",
               "overlapping epochs",
+              "epochs with a forecast",
               "verdicts Committed",
               "committers deposed",
               "committers paused",

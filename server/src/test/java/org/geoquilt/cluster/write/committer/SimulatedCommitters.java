@@ -237,7 +237,11 @@ public final class SimulatedCommitters implements Committers {
       do {
         int moving = committer.movingEpochs();
         boolean areHeldDue = committer.areHeldDue();
+        boolean hasForecast = committer.hasForecast();
         pause = schedule.step();
+        if (hasForecast && committer.movingEpochs() > moving) {
+          count.accept("epochs with a forecast");
+        }
         if (areHeldDue && !committer.areHeldDue()) {
           count.accept("epochs of held loads");
         } else if (moving > 0 && committer.movingEpochs() > moving) {
