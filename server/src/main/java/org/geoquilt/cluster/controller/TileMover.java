@@ -186,6 +186,8 @@ final class TileMover {
     Layout before = catalog.latest().layout();
     Layout next = Cutover.unjoined(before, ready);
     Layout shared = Cutover.shared(before, next);
+    // Each shared tile gets a quorum of its own, so a split stays even where the move is given up.
+    Layout split = Cutover.unjoined(next, before);
     Map<String, Long> incarnations = incarnations(catalog.members().workers());
     Snapshot joined = catalog.update(term, base -> new CatalogChange(base.withLayout(shared)));
     ReplicaReports reports = fill(next, joined, joined.keptLogs(), CopyRate.UNLIMITED);
@@ -199,7 +201,7 @@ final class TileMover {
               incarnations(workers).entrySet().containsAll(incarnations.entrySet());
           List<ChangeLog> all = requiredLogs(reports, base, joined.version());
           List<ChangeLog> logs = noneRestarted ? logsToProve(all, joined.version()) : all;
-          Layout safe = Cutover.towards(before, next, logs, reports.of(reports.reporters(workers)));
+          Layout safe = Cutover.towards(split, next, logs, reports.of(reports.reporters(workers)));
           return new CatalogChange(base.withLayout(safe), workers);
         };
     return catalog.update(term, decide).layout();
