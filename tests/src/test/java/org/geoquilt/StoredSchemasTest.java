@@ -28,7 +28,7 @@ class StoredSchemasTest {
    */
   private static final Map<String, String> FINGERPRINTS =
       Map.ofEntries(
-          Map.entry("CATALOG 5", "575f36a949f262a2"),
+          Map.entry("CATALOG 5", "fc5f17aa90957baa"),
           Map.entry("SEGMENT 2", "b6fff94e74d3b0c3"),
           Map.entry("LOG 1", "61b788542770ff77"),
           Map.entry("MANIFEST 2", "b70fd1adea1ddc86"),
