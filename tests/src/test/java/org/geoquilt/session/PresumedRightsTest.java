@@ -20,7 +20,9 @@ class PresumedRightsTest extends RightsFixture {
 
   @BeforeEach
   void createTable() throws SQLException {
-    administrator.run("DROP TABLE IF EXISTS fed, beside");
+    administrator.run("DROP TABLE IF EXISTS guarded, fed, beside");
+    administrator.run(
+        "CREATE TABLE guarded (n integer); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY");
     administrator.run("CREATE TABLE fed (n integer); GRANT INSERT ON fed TO ann");
     administrator.run("GRANT loader TO leo");
   }
@@ -30,7 +32,7 @@ class PresumedRightsTest extends RightsFixture {
       delimiter = '|',
       textBlock =
           """
-          ann | REVOKE INSERT ON fed FROM ann   | 42501
+          leo | CREATE POLICY p ON guarded USING (n IN (SELECT n FROM fed)) | 42501
           leo | REVOKE loader FROM leo          | 42501
           ann | CREATE TABLE beside (n integer) |
           ann | ALTER USER leo PASSWORD 'secret' |
