@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import org.apache.zookeeper.server.persistence.Util;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,22 +100,31 @@ class FailStopPeer extends QuorumPeer {
   }
 
   private final class GuardedFiles extends FileTxnSnapLog {
+    /** The mark of the log that is being written, or null if the next record begins one. */
+    private SyncMark mark;
+
     GuardedFiles(File directory) throws IOException {
       super(directory, directory);
     }
 
     @Override
-    public boolean append(Request request) throws IOException {
+    public synchronized boolean append(Request request) throws IOException {
       boolean logged = guard(() -> super.append(request));
+      if (logged && mark == null) {
+        File log = new File(getDataLogDir(), Util.makeLogName(request.getHdr().getZxid()));
+        mark = guard(() -> SyncMark.begin(log.toPath()));
+      }
       appended = logged ? request.getHdr().getZxid() : appended;
       return logged;
     }
 
     @Override
-    public void commit() throws IOException {
-      long last = appended;
+    public synchronized void commit() throws IOException {
       guardWrite(super::commit);
-      synced.accumulateAndGet(last, Math::max);
+      if (mark != null) {
+        guardWrite(() -> mark.advance(appended));
+      }
+      synced.accumulateAndGet(appended, Math::max);
     }
 
     /**
@@ -122,15 +132,26 @@ class FailStopPeer extends QuorumPeer {
      * The files are left to the end of the process instead.
      */
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
       if (!failed) {
         guardWrite(super::close);
+        closeMark();
       }
     }
 
+    /** A log is synced before the next one begins, so only the last can have a torn end. */
     @Override
-    public void rollLog() throws IOException {
+    public synchronized void rollLog() throws IOException {
+      commit();
       guardWrite(super::rollLog);
+      closeMark();
+    }
+
+    private void closeMark() throws IOException {
+      if (mark != null) {
+        guardWrite(mark::close);
+        mark = null;
+      }
     }
 
     @Override

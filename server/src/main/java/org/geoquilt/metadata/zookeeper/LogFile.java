@@ -17,7 +17,7 @@ import org.apache.zookeeper.server.persistence.FileTxnLog;
  * refuse a log with a bad one.
  *
  * <pre>
- * Log    := Magic:i32 Version:i32 Database:i64 Record* Zero*      big-endian
+ * Log    := Magic:i32 Version:i32 SyncMark:i64 Record* Zero*      big-endian
  * Record := Adler32:i64 Length:i32 Transaction 'B'
  * </pre>
  */
@@ -34,13 +34,16 @@ final class LogFile {
   private final ByteBuffer bytes;
   private final int goodBytes;
   private final long lastTransaction;
+  private final long syncMark;
 
   LogFile(Path path) throws IOException {
     this.path = path;
     bytes = ByteBuffer.wrap(Files.readAllBytes(path));
     int end = 0;
     long last = 0;
+    long mark = SyncMark.ABSENT;
     if (bytes.limit() >= HEADER_BYTES && bytes.getInt(0) == FileTxnLog.TXNLOG_MAGIC) {
+      mark = bytes.getLong(SyncMark.OFFSET);
       for (int next = endOfRecord(HEADER_BYTES); next > 0; next = endOfRecord(end)) {
         last = transactionAt(Math.max(end, HEADER_BYTES));
         end = next;
@@ -48,6 +51,7 @@ final class LogFile {
     }
     goodBytes = end;
     lastTransaction = last;
+    syncMark = mark;
   }
 
   /** Or -1 if no good record begins there. */
@@ -67,20 +71,32 @@ final class LogFile {
     return checksum.getValue() == bytes.getLong(start) ? body + length + 1 : -1;
   }
 
+  /** What follows the good records at the start of a log. */
+  enum Tail {
+    /** Nothing, or the zeros with which the file was padded. */
+    CLEAN,
+    /** What a write that was cut off leaves. It hides no transaction that was acknowledged. */
+    TORN,
+    /** Bad bytes among the records that had been synced. */
+    DAMAGED
+  }
+
   /**
-   * Whether it ends as a write does that was cut off: with bad bytes that hide no transaction.
-   * Either no good record follows them, or the failed write was made again behind them, and never
-   * acknowledged.
+   * Bad bytes are a torn end if no good record follows them, if they lie beyond the {@link
+   * SyncMark}, or if the failed write was made again behind them.
    */
-  boolean hasTornTail() {
+  Tail tail() {
     if (goodBytes > 0
         && IntStream.range(goodBytes, bytes.limit()).allMatch(at -> bytes.get(at) == 0)) {
-      return false;
+      return Tail.CLEAN;
     }
     OptionalInt next =
         IntStream.range(goodBytes, bytes.limit()).filter(at -> endOfRecord(at) > 0).findFirst();
-    return next.isEmpty()
-        || (goodBytes > 0 && transactionAt(next.getAsInt()) <= lastTransaction + 1);
+    boolean isTorn =
+        next.isEmpty()
+            || (syncMark != SyncMark.ABSENT && lastTransaction >= syncMark)
+            || (goodBytes > 0 && transactionAt(next.getAsInt()) <= lastTransaction + 1);
+    return isTorn ? Tail.TORN : Tail.DAMAGED;
   }
 
   private long transactionAt(int record) {
@@ -97,6 +113,10 @@ final class LogFile {
         file.write(good);
       }
       file.force(true);
+    }
+    // The server will vouch for all these records, also for those that it had not acknowledged.
+    if (lastTransaction > Math.max(0, syncMark)) {
+      SyncMark.set(path, lastTransaction);
     }
   }
 

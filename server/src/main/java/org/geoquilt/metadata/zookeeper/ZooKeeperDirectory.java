@@ -102,9 +102,14 @@ public record ZooKeeperDirectory(Path directory) {
   private void cutTornTail() throws IOException {
     for (Path path : files("log").reversed()) {
       LogFile log = new LogFile(path);
-      if (log.hasTornTail()) {
-        LOG.warn("cutting off the torn end of {}", path);
-        log.cutAtFirstBadRecord();
+      switch (log.tail()) {
+        case CLEAN -> {}
+        case TORN -> {
+          LOG.warn("cutting off the torn end of {}", path);
+          log.cutAtFirstBadRecord();
+        }
+        // ZooKeeper would take zeros, or a bad length, for the end of the log.
+        case DAMAGED -> throw new IOException(path + " has a bad record among synced ones");
       }
       // A log that was begun but holds nothing is gone now, and was synced with the one before.
       if (Files.exists(path)) {
@@ -177,8 +182,7 @@ public record ZooKeeperDirectory(Path directory) {
     if (open().findMostRecentSnapshot() == null) {
       replay();
     }
-    // A log that has just been ended is synced together with its successor, so both may have
-    // failed.
+    // Earlier releases synced an ended log together with its successor, so both may have failed.
     for (Path log : Iterables.limit(files("log").reversed(), 2)) {
       new LogFile(log).writeAgain();
     }
