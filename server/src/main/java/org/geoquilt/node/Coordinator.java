@@ -74,12 +74,17 @@ public final class Coordinator {
             .ensemble
             .map(ensemble -> ensemble.serversFrom(options.number))
             .orElse(node.options().catalog());
-    node.connect(
+    ZooKeeperStore store =
         new ZooKeeperStore(
             servers,
             options.ensemble.isPresent(),
             ZooKeeperStore.USUAL_TIMEOUT,
-            node.options().certificates()),
+            node.options().certificates());
+    if (options.forceRecover) {
+      own.ifPresent(copy -> copy.takeCommitsOf(session -> session == store.session()));
+    }
+    node.connect(
+        store,
         catalog -> {
           reportOldNodes(node, catalog);
           own.ifPresent(copy -> copy.clock().settle(node));
@@ -108,6 +113,7 @@ public final class Coordinator {
           node.catalog().leaps().makePlanned();
           return true;
         });
+    own.ifPresent(copy -> copy.takeCommitsOf(_ -> true));
     bindStoredNames(node.catalog());
 
     Controller controller =

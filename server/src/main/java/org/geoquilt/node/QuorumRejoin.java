@@ -1,5 +1,6 @@
 package org.geoquilt.node;
 
+import java.util.function.LongPredicate;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -95,6 +96,9 @@ final class QuorumRejoin implements AutoCloseable {
   /** As it was last seen. While a server runs, it may have gone further. */
   private volatile CopyReport known;
 
+  /** The sessions whose commits its server takes while it leads. */
+  private volatile LongPredicate committers = _ -> true;
+
   /** Null while it does not vote. */
   private volatile EmbeddedZooKeeper server;
 
@@ -116,6 +120,7 @@ final class QuorumRejoin implements AutoCloseable {
   static QuorumRejoin awaitAndStart(Node node, Ensemble ensemble, int number, boolean forced) {
     node.directory().report(NodeStatus.STARTING);
     QuorumRejoin rejoin = node.own(new QuorumRejoin(node, ensemble, number));
+    rejoin.takeCommitsOf(_ -> !forced);
     Optional<StoreImage> copy = rejoin.examine(forced);
     if (new RelocationGuard(node, ensemble, rejoin.disk, rejoin::runsAt).admit(copy)) {
       rejoin.examine(false);
@@ -185,6 +190,14 @@ final class QuorumRejoin implements AutoCloseable {
     return clock;
   }
 
+  /**
+   * Says whose commits its server takes. After a forced start it takes none until it is told, since
+   * one that came before the loss is recorded would get the number of a lost version.
+   */
+  void takeCommitsOf(LongPredicate sessions) {
+    committers = sessions;
+  }
+
   int number() {
     return number;
   }
@@ -236,7 +249,7 @@ final class QuorumRejoin implements AutoCloseable {
                 node.options().certificates(),
                 this::mayFollow,
                 new TransactionClock.Dating(
-                    clock, clock::isSettled, CatalogEntries.HEAD, CommitTimes.BARRIER),
+                    clock, clock::isSettled, session -> committers.test(session), CatalogEntries.HEAD, CommitTimes.BARRIER),
                 this::noteFailure));
   }
 

@@ -1,5 +1,11 @@
 package org.geoquilt.node;
 
+import org.geoquilt.metadata.version.CatalogChange;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.error.SqlException;
+import java.util.concurrent.atomic.AtomicLong;
+import static org.geoquilt.node.TestCluster.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -120,6 +126,39 @@ class PowerLossTest {
       Files.deleteIfExists(spoiler);
       copies.force(1);
       assertThat(copies.tables(1)).containsExactly("saved");
+    }
+  }
+
+  @Test
+  void testNoOtherCommitPrecedesTheLeapOfAForcedRecovery() {
+    try (TestCluster cluster = new TestCluster(1, 0)) {
+      CatalogCopies copies = new CatalogCopies(cluster);
+      copies.commit(1, "saved");
+      try (Catalog writer = new Catalog(copies.connect(1))) {
+        long before = writer.latest().version();
+        copies.kill(1);
+        CompletableFuture<Void> start = copies.beginForced(1);
+        AtomicLong followed = new AtomicLong();
+        await(() -> commits(writer, followed));
+        start.join();
+
+        assertThat(followed.get()).isGreaterThan(before + Integer.MAX_VALUE);
+      }
+    }
+  }
+
+  /** Notes the version that the commit follows. */
+  private static boolean commits(Catalog writer, AtomicLong followed) {
+    try (Lease lease = writer.openWrite()) {
+      writer.update(
+          lease,
+          base -> {
+            followed.set(base.version());
+            return new CatalogChange(base);
+          });
+      return true;
+    } catch (SqlException _) {
+      return false;
     }
   }
 

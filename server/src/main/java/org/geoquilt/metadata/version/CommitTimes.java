@@ -97,7 +97,18 @@ public final class CommitTimes {
               .formatted(setbacks.getLast().first().version()),
           "Give a version; system.loads lists them.");
     }
-    return likely.stream().findAny().map(this::soleVersionOf);
+    Optional<Long> found = likely.stream().findAny().map(this::soleVersionOf);
+    found.ifPresent(version -> requireLasting(new VersionTime(version, micros), oldest));
+    return found;
+  }
+
+  private void requireLasting(VersionTime answer, long oldest) {
+    if (entries.store().read(BARRIER).filter(MetadataStore.Entry::isDatedByOneClock).isPresent()
+        && !new ResolvedTimes(entries, pages).promise(answer, oldest)) {
+      throw unknown(
+          "ZooKeeper's clock was set back, so that time may have meant an earlier version before",
+          "Give a version; system.loads lists them.");
+    }
   }
 
   private long soleVersionOf(Tenure tenure) {

@@ -111,8 +111,10 @@ public final class DatingServer extends LeaderZooKeeperServer {
         request.setHdr(new TxnHeader(request.sessionId, request.cxid, zxid, 0, type));
       }
       if (path.equals(dating.head())) {
-        if (!dating.isSettled().getAsBoolean()
-            && System.nanoTime() - began < SETTLING_LIMIT.toNanos()) {
+        boolean isCommit = dated != zxid;
+        if ((isCommit && !dating.mayCommit().test(request.sessionId))
+            || (!dating.isSettled().getAsBoolean()
+                && System.nanoTime() - began < SETTLING_LIMIT.toNanos())) {
           // Its writer takes this for a lost race, and tries again.
           throw new KeeperException.BadVersionException(path);
         }

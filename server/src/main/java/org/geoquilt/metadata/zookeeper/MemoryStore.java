@@ -67,7 +67,7 @@ public final class MemoryStore {
               && entries.put(
                       path,
                       new MetadataStore.Entry(
-                          data, old.revision() + 1, old.owner(), old.createdMicros(), time))
+                          data, old.revision() + 1, old.owner(), old.created(), time))
                   != null;
       case StoreOperation.Delete(String path, int revision) ->
           matches(entries.remove(path), revision);

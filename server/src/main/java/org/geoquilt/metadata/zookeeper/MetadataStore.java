@@ -17,12 +17,26 @@ public interface MetadataStore extends AutoCloseable {
    *
    * @param revision 0 when created, and another after each replacement. It wraps around
    * @param owner the session that an ephemeral entry ends with, or 0
-   * @param createdMicros when the store put its creation in order, or 0 if that is not known
-   * @param modifiedMicros the same for its last replacement
+   * @param created when the store put its creation in order, in the store's own unit, or 0 if that
+   *     is not known
+   * @param modified the same for its last replacement
    */
-  record Entry(byte[] data, int revision, long owner, long createdMicros, long modifiedMicros) {
+  record Entry(byte[] data, int revision, long owner, long created, long modified) {
     public Entry(byte[] data, int revision, long owner) {
       this(data, revision, owner, 0, 0);
+    }
+
+    public long createdMicros() {
+      return TransactionClock.micros(created);
+    }
+
+    public long modifiedMicros() {
+      return TransactionClock.micros(modified);
+    }
+
+    /** Whether one machine's clock dated its last change, and no {@link TransactionClock}. */
+    public boolean isDatedByOneClock() {
+      return modified != modifiedMicros();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.geoquilt.metadata.zookeeper;
 
+import java.util.function.LongPredicate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -25,12 +26,13 @@ public final class TransactionClock {
    * What the times are taken from, and which of them must rise.
    *
    * @param isSettled whether the clock has been compared with others since the process started
+   * @param mayCommit whether a session may make versions just now
    * @param head the entry that every commit replaces
    * @param barrier the entry that is replaced to close a time
    */
   public record Dating(
-      InstantSource clock, BooleanSupplier isSettled, String head, String barrier) {
-    static final Dating LOCAL = new Dating(InstantSource.system(), () -> true, "/", "/");
+      InstantSource clock, BooleanSupplier isSettled, LongPredicate mayCommit, String head, String barrier) {
+    static final Dating LOCAL = new Dating(InstantSource.system(), () -> true, _ -> true, "/", "/");
   }
 
   private final Dating dating;

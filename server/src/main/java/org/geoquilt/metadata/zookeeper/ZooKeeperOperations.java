@@ -23,8 +23,8 @@ final class ZooKeeperOperations {
         data,
         stat.getVersion(),
         stat.getEphemeralOwner(),
-        TransactionClock.micros(stat.getCtime()),
-        TransactionClock.micros(stat.getMtime()));
+        stat.getCtime(),
+        stat.getMtime());
   }
 
   /** Returns what some reads found, with nothing for an entry that does not exist. */

@@ -33,10 +33,14 @@ class RandomTimesTest {
   private Instant now = Instant.parse("2040-01-01T00:00:00Z");
   private Duration error = Duration.ZERO;
   private long headMicros;
+
+  /** Whether the store is a plain ZooKeeper, whose times are its clock's milliseconds. */
+  private boolean isExternal;
+
   private final TransactionClock clock =
       new TransactionClock(
           new TransactionClock.Dating(
-              () -> now.plus(error), () -> true, CatalogEntries.HEAD, CommitTimes.BARRIER),
+              () -> now.plus(error), () -> true, _ -> true, CatalogEntries.HEAD, CommitTimes.BARRIER),
           () -> headMicros,
           0);
   private final MemoryStore store = new MemoryStore(Map.of(), this::tick);
@@ -48,6 +52,9 @@ class RandomTimesTest {
 
   private long tick(String path) {
     now = now.plusNanos(50_000);
+    if (isExternal) {
+      return now.plus(error).toEpochMilli();
+    }
     long micros = clock.next(path);
     headMicros = path.equals(CatalogEntries.HEAD) ? micros : headMicros;
     return micros;
@@ -163,6 +170,34 @@ class RandomTimesTest {
     moments.forEach(
         (time, version) ->
             resolve(time).ifPresent(found -> assertThat(found).as("%s", time).isEqualTo(version)));
+  }
+
+  /** Leaders whose clocks differ take turns, and nothing makes their times rise. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void testResolvedTimeIsRefusedRatherThanChangedByAnExternalStore(long seed) {
+    Random random = new Random(seed);
+    isExternal = true;
+    int mostSkew = seed % 2 == 0 ? 4000 : 60_000;
+    for (int step = 0; step < 300; step++) {
+      switch (random.nextInt(20)) {
+        case 0, 1 -> error = Duration.ofMillis(-random.nextInt(mostSkew));
+        case 2, 3, 4, 5, 6 -> commit();
+        case 7 -> times.archive(catalog.latest().version(), catalog.latest().history());
+        default -> {
+          Instant time = now.plus(error).minusMillis(random.nextInt(1, 2000));
+          resolve(time).ifPresent(version -> moments.put(time, version));
+        }
+      }
+      now = now.plusMillis(random.nextInt(1, 1000));
+    }
+    now = now.plus(Duration.ofHours(1));
+    assertThat(moments).hasSizeGreaterThan(20);
+    moments.forEach(
+        (time, version) ->
+            resolve(time).ifPresent(found -> assertThat(found).as("%s", time).isEqualTo(version)));
+    error = Duration.ZERO;
+    requireKnown(run(10, random));
   }
 
   @Test
