@@ -39,9 +39,10 @@ final class CopiedTables {
   /** The tables that it has deleted from, with the rows that they must still have at the commit. */
   private final Map<Long, Table> deletedFrom = new HashMap<>();
 
-  void noteCopy(Table source) {
+  /** An outdated copy already lacks another's write, so it is noted as a state that never comes. */
+  void noteCopy(Table source, boolean isOutdated) {
     noteRead(source);
-    sources.putIfAbsent(source.id(), source);
+    sources.putIfAbsent(source.id(), isOutdated ? source.counting(-1, 0) : source);
   }
 
   boolean hasCopyOf(Table table) {

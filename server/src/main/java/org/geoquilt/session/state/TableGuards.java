@@ -18,16 +18,30 @@ public final class TableGuards {
   private final TransactionSnapshots snapshots;
   private final CopiedTables copied = new CopiedTables();
 
+  /** The earliest version that was the latest at some moment of the transaction. */
+  private long firstVersion = Long.MAX_VALUE;
+
   TableGuards(Transaction transaction, TransactionSnapshots snapshots) {
     this.transaction = transaction;
     this.snapshots = snapshots;
   }
 
+  /** Says that this version was the latest at some moment since the transaction began. */
+  public void noteLatest(long version) {
+    firstVersion = Math.min(firstVersion, version);
+  }
+
   /**
    * Says that the statement at hand stores what it reads of this table, or of its past, in another.
+   * A copy of the past may lack what was written before the transaction, as an undo does on purpose,
+   * but nothing that others have written during it.
    */
-  public void noteCopyOf(long table) {
-    PastSnapshot.tableToday(table, snapshots.current()).ifPresent(copied::noteCopy);
+  public void noteCopyOf(Table state) {
+    long seen = Math.max(firstVersion, state.log().version());
+    PastSnapshot.tableToday(state.id(), snapshots.current())
+        .ifPresent(
+            today ->
+                copied.noteCopy(today, PastSnapshot.isPast(state.id()) && today.log().version() > seen));
   }
 
   public boolean hasCopied(Table table) {

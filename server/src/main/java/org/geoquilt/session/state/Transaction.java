@@ -162,6 +162,7 @@ public final class Transaction implements AutoCloseable {
 
   private void readFrom(Snapshot snapshot) {
     settings.settleModes();
+    guards.noteLatest(snapshot.version());
     if (load != null) {
       try {
         load.rebase(snapshot, queries);

@@ -147,7 +147,7 @@ public final class StatementContext implements NameEnvironment, AutoCloseable {
             this, statement, services, settings, cancellation, signals, config, notices);
     timeTravel =
         new TimeTravel(
-            settings, statement, this::latestDefinitions, transaction::pin, services.catalog());
+            settings, statement, this::latestDefinitions, transaction, services.catalog());
     transaction.beginStatement(statement);
     currentRights = new CurrentRights(transaction);
     rights = rightsOf(transaction.access().role());

@@ -121,7 +121,7 @@ public final class StatementQueries {
       snapshot = withHistoryOf(plan, earlier.orElseGet(transaction::contents));
     }
     if (copying || transaction.hasWritten()) {
-      noteCopies(plan);
+      noteCopies(plan, snapshot);
     }
     signals.callbacks().requireExact(plan);
     return requestOn(snapshot, explaining || declaring ? plan : narrowed(plan, snapshot));
@@ -160,15 +160,15 @@ public final class StatementQueries {
         turn.isZero() ? TimeLimits.FOREVER : turn);
   }
 
-  private void noteCopies(Plan plan) {
+  private void noteCopies(Plan plan, Snapshot snapshot) {
     if (plan instanceof Scan scan
         && copying
         && (updated == null || scan.table() != context.table(updated).id())) {
-      transaction.guards().noteCopyOf(scan.table());
+      snapshot.table(scan.table()).ifPresent(transaction.guards()::noteCopyOf);
     } else if (plan instanceof Scan scan) {
       transaction.guards().noteReadOf(scan.table());
     }
-    plan.inputs().forEach(this::noteCopies);
+    plan.inputs().forEach(input -> noteCopies(input, snapshot));
   }
 
   private static boolean scans(Plan plan) {

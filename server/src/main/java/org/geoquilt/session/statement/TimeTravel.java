@@ -1,5 +1,8 @@
 package org.geoquilt.session.statement;
 
+import org.geoquilt.session.state.Transaction;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import java.util.HashMap;
@@ -45,7 +48,7 @@ import org.geoquilt.sql.tree.TableName;
 public final class TimeTravel implements TableVersions {
   private final String setting;
   private final Supplier<Snapshot> present;
-  private final Supplier<Optional<SnapshotPin>> pin;
+  private final Transaction transaction;
   private final Catalog catalog;
   private boolean namesMeanThePast;
 
@@ -63,9 +66,9 @@ public final class TimeTravel implements TableVersions {
       Settings settings,
       Statement statement,
       Supplier<Snapshot> present,
-      Supplier<Optional<SnapshotPin>> pin,
+      Transaction transaction,
       Catalog catalog) {
-    this.pin = pin;
+    this.transaction = transaction;
     this.setting = settings.get(Setting.AS_OF);
     this.present = present;
     this.catalog = catalog;
@@ -113,7 +116,14 @@ public final class TimeTravel implements TableVersions {
 
   @Override
   public PastSnapshot at(String point) {
-    return at(AsOf.parse(point).resolve(present.get(), catalog));
+    AsOf named = AsOf.parse(point);
+    long version = named.resolve(present.get(), catalog);
+    // The time of now() precedes the transaction's first snapshot.
+    if (named instanceof AsOf.Time(Instant time)
+        && !time.isBefore(transaction.started().truncatedTo(ChronoUnit.MICROS))) {
+      transaction.guards().noteLatest(version);
+    }
+    return at(version);
   }
 
   private PastSnapshot at(long version) {
@@ -150,7 +160,7 @@ public final class TimeTravel implements TableVersions {
   private Snapshot withOwnChangesRecorded(Snapshot own) {
     // A pin of its own would cost two writes to the catalog.
     try (SnapshotPin base =
-        pin.get()
+        transaction.pin()
             .filter(held -> held.snapshot().version() == own.version())
             .map(SnapshotPin::share)
             .or(() -> catalog.pin(own.version()))
