@@ -46,13 +46,18 @@ public record Table(
   /**
    * All that a write of rows relies on. A small load carries it to the committer.
    *
+   * @param schemaName is part of the table's name, and changes while the schema's oid stays
    * @param rules the table's {@link #bindingRules}
    */
   public record Definition(
-      long id, long schema, String name, List<Column> columns, List<TableRule> rules) {
-    public static Definition of(Table table) {
+      long id, long schema, String schemaName, String name, List<Column> columns, List<TableRule> rules) {
+    public static Definition of(Table table, Namespace namespace) {
+      return of(table, namespace.schemaOf(table).name());
+    }
+
+    private static Definition of(Table table, String schemaName) {
       return new Definition(
-          table.id, table.schema(), table.name(), table.columns, table.bindingRules());
+          table.id, table.schema(), schemaName, table.name(), table.columns, table.bindingRules());
     }
   }
 
@@ -264,7 +269,7 @@ public record Table(
 
   /** Whether both have one {@link Definition}, though their rows may be in different storages. */
   public boolean acceptsRowsAs(Table other) {
-    return Definition.of(this).equals(Definition.of(other.withId(id)));
+    return Definition.of(this, "").equals(Definition.of(other.withId(id), ""));
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.geoquilt.session;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -65,6 +66,66 @@ class CopiesOfThePastTest {
       mover.run(swap.replace("100ms", "0"));
       assertThat(loader.run("SELECT id FROM fed.inbox ORDER BY id")).containsExactly("1", "2");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO kept.inbox VALUES (2)",
+        "INSERT INTO kept.inbox SELECT generate_series(1, 50000)",
+        "DELETE FROM kept.inbox",
+        "TRUNCATE kept.inbox"
+      })
+  void testWriteOfAnOlderBlockFailsAfterASwapOfSchemas(String write) throws SQLException {
+    try (SqlClient mover = new SqlClient(CLUSTER.connect());
+        SqlClient loader = new SqlClient(CLUSTER.connect())) {
+      mover.run("DROP SCHEMA IF EXISTS kept, earlier CASCADE");
+      mover.run("CREATE SCHEMA kept; CREATE TABLE kept.inbox AS SELECT 1 AS id");
+      loader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE kept.inbox");
+      mover.run(
+          """
+          CREATE SCHEMA later; CREATE TABLE later.inbox AS TABLE kept.inbox;
+          ALTER SCHEMA kept RENAME TO earlier; ALTER SCHEMA later RENAME TO kept
+          """);
+
+      assertThat(loader.failure(write + "; COMMIT")).isEqualTo("40001");
+      assertThat(mover.run("TABLE earlier.inbox")).containsExactly("1");
+    }
+  }
+
+  /** The copy ends at a version, or at the time when the block began, which a load has followed. */
+  @ParameterizedTest
+  @MethodSource("removals")
+  void testRemovalFailsIfTheCopyLacksALoadDuringTheBlock(String removal) throws SQLException {
+    try (SqlClient mover = new SqlClient(CLUSTER.connect());
+        SqlClient loader = new SqlClient(CLUSTER.connect())) {
+      for (String copy :
+          List.of(
+              "SELECT * FROM system.added('live.inbox', %s, now())",
+              "SELECT * FROM system.added('live.inbox', %s, %s)",
+              "SELECT * FROM system.added('live.inbox', %s)")) {
+        loader.run("DROP SCHEMA IF EXISTS live, old CASCADE; DROP TABLE IF EXISTS saved");
+        loader.run("CREATE SCHEMA live; CREATE TABLE live.inbox (id int)");
+        String since = loader.run("TABLE system.snapshot").getFirst();
+        loader.run("INSERT INTO live.inbox VALUES (1)");
+
+        mover.run("BEGIN");
+        String until = copy.contains("now()") ? "" : mover.run("TABLE system.snapshot").getFirst();
+        loader.run("INSERT INTO live.inbox VALUES (2)");
+        mover.run("CREATE TABLE saved AS " + copy.formatted(since, until));
+
+        if (mover.run("TABLE saved").size() == 2) {
+          mover.run(removal + "; COMMIT");
+        } else {
+          assertThat(mover.failure(removal + "; COMMIT")).as(copy).isEqualTo("40001");
+          mover.run("ROLLBACK");
+        }
+      }
+    }
+  }
+
+  static List<String> removals() {
+    return REMOVALS;
   }
 
   @ParameterizedTest

@@ -145,7 +145,7 @@ final class EpochValidator {
   /** Returns the edit's table, unless it has been dropped or defined otherwise. */
   private static Optional<Table> tableFor(SmallLoad.Edit edit, Snapshot head) {
     return head.table(edit.table().id())
-        .filter(table -> Table.Definition.of(table).equals(edit.table()));
+        .filter(table -> Table.Definition.of(table, head.namespace()).equals(edit.table()));
   }
 
   private Optional<CommitVerdict> check(SmallLoad.Edit edit, Snapshot head) {

@@ -193,7 +193,7 @@ public final class GroupCommit {
         .map(
             id ->
                 new SmallLoad.Edit(
-                    Table.Definition.of(writes.edit(id).table()),
+                    Table.Definition.of(writes.edit(id).table(), writes.base().namespace()),
                     rows.of(id, false),
                     rows.of(id, true),
                     seen.table(id).orElseThrow().deletions(),
@@ -235,7 +235,7 @@ public final class GroupCommit {
     for (SmallLoad.Edit edit : edits) {
       Optional<Table> now =
           head.table(edit.table().id())
-              .filter(table -> Table.Definition.of(table).equals(edit.table()));
+              .filter(table -> Table.Definition.of(table, head.namespace()).equals(edit.table()));
       if (now.isEmpty()
           || (edit.keys().isPresent()
               && !keys.tryAdvance(now.get(), edit.added(), head, queries))) {

@@ -1,5 +1,6 @@
 package org.geoquilt.cluster.write.load;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ public final class WriteSet {
   /** The ids of the tables whose edits have changed since {@link #own} was made. */
   private final Set<Long> outdated = new HashSet<>();
 
-  /** Tables that must still have these rows at the commit. */
+  /** Tables that must still have these rows. They are added only at the commit. */
   private final List<Table> guarded = new ArrayList<>();
 
   private final LoadStatistics statistics = new LoadStatistics();
@@ -61,6 +62,7 @@ public final class WriteSet {
     Map<Long, TableEdit> kept = Map.copyOf(edits);
     Map<Long, ObjectEdit> keptObjects = Map.copyOf(objectEdits);
     int keptAppends = appends.size();
+    Map<Long, CatalogObject> keptDrops = Map.copyOf(alteredDrops);
     Runnable ofReads = reads.savepoint();
     return () -> {
       ofReads.run();
@@ -69,6 +71,8 @@ public final class WriteSet {
       edits.putAll(kept);
       objectEdits.clear();
       objectEdits.putAll(keptObjects);
+      alteredDrops.clear();
+      alteredDrops.putAll(keptDrops);
       appends.subList(keptAppends, appends.size()).clear();
       own = null;
     };
@@ -301,10 +305,26 @@ public final class WriteSet {
     if (head.timeline() != base.timeline()) {
       throw lostBase();
     }
+    requireSameSchemaNames(head.namespace());
     Snapshot next = applyTo(head);
     new DependencyConflicts(next.namespace(), applyToBase().namespace())
         .requireNoneSince(head.namespace());
     return next;
+  }
+
+  /** The load found its tables by name, and another may have those names now. */
+  private void requireSameSchemaNames(Namespace head) {
+    Stream.concat(
+            edits.values().stream().map(TableEdit::table),
+            appends.stream().flatMap(append -> Stream.of(append.source(), append.target())))
+        .flatMap(table -> base.table(table.id()).stream())
+        .filter(table -> head.schema(table.schema()).isPresent())
+        .filter(table -> !fullName(table, head).equals(fullName(table, base.namespace())))
+        .findAny()
+        .ifPresent(
+            table -> {
+              throw TableEdit.conflict("renamed the schema of", table);
+            });
   }
 
   /** Returns the abridged logs of the committed rows that the edits leave in a snapshot. */
