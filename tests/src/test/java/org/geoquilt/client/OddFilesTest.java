@@ -213,6 +213,17 @@ class OddFilesTest {
   }
 
   @Test
+  void testCutBetweenTheHalvesOfADoubledQuoteIsRefused() throws Exception {
+    String rows = "id,tags" + "\n1,\"{\"\"kind\"\": \"\"nest\"\"}\"".repeat(200);
+    Path cut = workspace.write("a.csv", rows + "\n2,\"{\"\"kind\"");
+    assertThatThrownBy(() -> workspace.load("t", cut)).hasMessageContaining("cut short");
+
+    assertThat(workspace.load("t", workspace.write("a.csv", rows)).rows()).isEqualTo(200);
+    String plain = "id,name" + "\n1,\"a long name\"".repeat(200) + "\n2,\"a\"";
+    assertThat(workspace.load("u", workspace.write("b.csv", plain)).rows()).isEqualTo(201);
+  }
+
+  @Test
   void anEmptyNameInQuotesIsAHeader() throws Exception {
     workspace.load("t", workspace.write("a.csv", " \r\n\n\"\"\na\nb\n"));
     assertThat(analyst.run("SELECT * FROM t ORDER BY 1")).containsExactly("a", "b");

@@ -118,16 +118,17 @@ final class CsvInput {
             return;
           }
           InputRow doubtful = withoutLineEnd(row, fields, names.size(), shape);
-          if (rest.last != layout.quote() && fields.size() == names.size()) {
-            requireUsualEnd(row, fields.getLast(), latest, ends);
+          if (fields.size() == names.size()) {
+            requireUsualEnd(row, fields.getLast(), rest.last == layout.quote(), latest, ends);
           }
           visitor.row(doubtful);
         },
         visitor::heading);
   }
 
+  /** A closing quote may be the first half of a doubled one, if the column's values have quotes. */
   private void requireUsualEnd(
-      InputRow row, String last, Deque<CsvSplitter.Piece> latest, Queue<String> ends) {
+      InputRow row, String last, boolean isClosed, Deque<CsvSplitter.Piece> latest, Queue<String> ends) {
     List<String> earlier = new ArrayList<>();
     for (CsvSplitter.Piece piece : latest) {
       parse(
@@ -137,7 +138,9 @@ final class CsvInput {
           _ -> {});
     }
     earlier.addAll(ends);
-    if (CsvEnding.looksCut(last, earlier)) {
+    boolean mayBeCut =
+        !isClosed || earlier.stream().anyMatch(value -> value.indexOf(layout.quote()) >= 0);
+    if (mayBeCut && CsvEnding.looksCut(last, earlier)) {
       throw row.cutShort(
           InputRow.bad(
               "its last value is shorter than those of the rows before it; if it is whole, add a line end"));
