@@ -32,7 +32,7 @@ final class ColumnReader {
     this.objects = objects;
     packed =
         type.storage() != Type.Storage.OBJECT
-            ? new PackedColumn(nulls, values, null)
+            ? new PackedColumn(nulls, values.orderedLanes(), null)
             : new PackedColumn(nulls, objects.ids(), objects.ids() == null ? null : dictionary);
   }
 

@@ -56,6 +56,10 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
   private final Blocks blocks;
   private final int size;
   private final long offset;
+
+  /** Whether the numbers run over the greatest long and on from the least. */
+  private final boolean wraps;
+
   private final long least;
   private final long greatest;
   private final long base;
@@ -66,11 +70,17 @@ final class PackedNumbers implements Numbers, PackedColumn.Lanes {
     this.blocks = blocks;
     this.size = size;
     offset = packing.offset();
-    least = packing.least();
-    greatest = packing.greatest();
+    wraps = packing.least() > packing.greatest();
+    least = wraps ? Long.MIN_VALUE : packing.least();
+    greatest = wraps ? Long.MAX_VALUE : packing.greatest();
     base = packing.base();
     bits = packing.bits();
     mask = bits == Long.SIZE ? -1 : (1L << bits) - 1;
+  }
+
+  /** Returns lanes whose order is that of their numbers. */
+  PackedColumn.Lanes orderedLanes() {
+    return wraps ? new WidenedLanes(this, size) : this;
   }
 
   /** Returns the first number, for so many rows. */

@@ -73,12 +73,39 @@ class NumberBoundsTest {
             }));
   }
 
+  /** An earlier release wrote such bounds for a run of numbers at both ends of bigint. */
+  @Test
+  void testNarrowLanesThatWrapRoundAreReadAsWholeOnes() {
+    long first = Long.MAX_VALUE - ROWS / 2;
+    Segment segment =
+        write(
+            fields -> {
+              List<Numbers> numbers = new ArrayList<>(fields.numbers());
+              numbers.set(
+                  SegmentFields.values(0),
+                  new NumberPacking.Computed(first, first + ROWS - 1, row -> first + row));
+              return new SegmentFields(numbers, fields.blobs());
+            });
+    long[] expected = LongStream.range(0, ROWS).map(row -> first + row).toArray();
+    assertBoundsHold(segment, expected);
+
+    PackedColumn.Lanes lanes = segment.packed(0).values();
+    int groups = Math.ceilDiv(ROWS, Long.SIZE);
+    long[] words = new long[groups * lanes.bits()];
+    lanes.copyWords(0, groups, words);
+    assertThat(words).startsWith(expected);
+  }
+
   private static void assertBoundsHold(Segment segment) {
+    assertBoundsHold(segment, Arrays.stream(OFFSETS).map(n -> n + FIRST).toArray());
+  }
+
+  private static void assertBoundsHold(Segment segment, long[] expected) {
     PackedColumn.Lanes lanes = segment.packed(0).values();
     long[] values = new long[ROWS];
     lanes.copy(0, ROWS, values, 0);
     assertThat(values)
-        .containsExactlyInAnyOrder(Arrays.stream(OFFSETS).map(n -> n + FIRST).toArray());
+        .containsExactlyInAnyOrder(expected);
     assertThat(Arrays.stream(values))
         .allMatch(value -> lanes.least() <= value && value <= lanes.greatest());
   }
