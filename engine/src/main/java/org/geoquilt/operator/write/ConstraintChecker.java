@@ -52,7 +52,7 @@ public final class ConstraintChecker {
     List<Vector> columns = new ArrayList<>(rows.columns());
     generated.forEach((i, value) -> columns.set(i, value.evaluate(rows)));
     Batch finished = new Batch(rows.size(), columns);
-    RowSizeLimit.check(constraints.table(), finished, otherHeap);
+    RowSizeLimit.check(constraints, finished, otherHeap);
     for (int check = 0; check < violations.size(); check++) {
       if (violations.get(check).select(finished).length > 0) {
         throw new SqlException(

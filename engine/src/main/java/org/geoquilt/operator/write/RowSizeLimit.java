@@ -1,5 +1,8 @@
 package org.geoquilt.operator.write;
 
+import org.geoquilt.plan.RowConstraints;
+import java.util.Optional;
+import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -30,6 +33,9 @@ final class RowSizeLimit {
   /** A row of this size fits any heap, so the other node's is not asked for. */
   private static final long SMALL_BYTES = 4 << 20;
 
+  /** The most columns that a table can have are about a small row if each has such a value. */
+  private static final long SHORT_BYTES = 4 << 10;
+
   /** No character takes more than a backslash in an array, which is doubled twice. */
   private static final int MOST_BYTES_A_CHARACTER = 4;
 
@@ -49,20 +55,26 @@ final class RowSizeLimit {
 
   private RowSizeLimit() {}
 
-  /** Fails with 54000 if a row is too long, wherever its values come from. */
-  static void check(String table, Batch rows, LongSupplier otherHeap) {
-    List<Vector> columns =
-        rows.columns().stream()
-            .filter(column -> PointColumn.of(column) == null)
-            .map(
-                column ->
-                    column instanceof DictionaryVector(ObjectVector _, _) ? column : column.flat())
-            .filter(column -> !(column instanceof LongVector || column instanceof DoubleVector))
-            .toList();
+  /**
+   * Fails with 54000 if a row is too long, wherever its values come from. A stored row may be over
+   * the limit already, and can still be changed as long as it gets only short values.
+   */
+  static void check(RowConstraints constraints, Batch rows, LongSupplier otherHeap) {
+    List<Vector> columns = new ArrayList<>();
+    List<Vector> assigned = new ArrayList<>();
+    for (int position = 0; position < rows.columns().size(); position++) {
+      if (!constraints.carried().contains(position)) {
+        measurable(rows.column(position)).ifPresent(assigned::add);
+      }
+    }
+    columns.addAll(assigned);
+    if (!assigned.isEmpty()) {
+      constraints.carried().forEach(position -> measurable(rows.column(position)).ifPresent(columns::add));
+    }
     long longest = 0;
     for (int row = 0; row < rows.size() && !columns.isEmpty(); row++) {
-      if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length())
-          > SMALL_BYTES) {
+      if (bytes(columns, row, text -> (long) MOST_BYTES_A_CHARACTER * text.length()) > SMALL_BYTES
+          && hasLongValue(assigned, row)) {
         longest = Math.max(longest, bytes(columns, row, RowSizeLimit::escapedBytes));
       }
     }
@@ -71,11 +83,24 @@ final class RowSizeLimit {
       if (longest > limit) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a row of \"%s\" is longer than %d MiB".formatted(table, limit >> 20),
+            "a row of \"%s\" is longer than %d MiB".formatted(constraints.table(), limit >> 20),
             "A row can take a sixteenth of a node's heap, and at most 512 MiB. Split it, or give the nodes more memory.",
             null);
       }
     }
+  }
+
+  /** Returns nothing for numbers and plain points, which are always short. */
+  private static Optional<Vector> measurable(Vector column) {
+    return Optional.of(column)
+        .filter(values -> PointColumn.of(values) == null)
+        .map(values -> values instanceof DictionaryVector(ObjectVector _, _) ? values : values.flat())
+        .filter(values -> !(values instanceof LongVector || values instanceof DoubleVector));
+  }
+
+  private static boolean hasLongValue(List<Vector> columns, int row) {
+    return columns.stream()
+        .anyMatch(column -> bytes(List.of(column), row, RowSizeLimit::escapedBytes) > SHORT_BYTES);
   }
 
   private static long escapedBytes(String text) {

@@ -1,5 +1,7 @@
 package org.geoquilt.operator.write;
 
+import com.google.common.collect.ContiguousSet;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +91,23 @@ class RowSizeLimitTest {
       assertThatThrownBy(() -> finish(MOST_MEBIBYTES + 1, column))
           .hasMessageContaining("is longer than");
     }
+  }
+
+  @Test
+  void testRowOverTheLimitTakesOnlyShortNewValues() {
+    int width = MOST_MEBIBYTES + 2;
+    List<Column> columns = Collections.nCopies(width, new Column("c", Type.TEXT, List.of(), false));
+    ConstraintChecker checker =
+        new ConstraintChecker(
+            new RowConstraints("notes", columns, Map.of(), List.of())
+                .carrying(ContiguousSet.closedOpen(1, width)));
+    List<Vector> values =
+        new ArrayList<>(Collections.nCopies(width, Vector.of(Type.TEXT, "a".repeat(MEBIBYTE))));
+    assertThatThrownBy(() -> checker.finish(new Batch(1, values)))
+        .hasMessageContaining("is longer than");
+
+    values.set(0, Vector.of(Type.TEXT, "checked"));
+    assertThat(checker.finish(new Batch(1, values)).size()).isEqualTo(1);
   }
 
   @Test

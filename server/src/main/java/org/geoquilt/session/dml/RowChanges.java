@@ -1,5 +1,8 @@
 package org.geoquilt.session.dml;
 
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.geoquilt.catalog.Table;
@@ -68,6 +71,31 @@ record RowChanges(
   /** Whether the statement gives the column its values, instead of carrying them over. */
   boolean assigns(String column) {
     return kind == Kind.INSERT || updatedColumns.contains(column);
+  }
+
+  /** Returns the positions of the values that each new row has unchanged from its old one. */
+  Set<Integer> carried() {
+    Set<Integer> carried = new HashSet<>();
+    Set<Integer> sources = new HashSet<>();
+    for (int position = 0; keepsOrder() && position < table.columns().size(); position++) {
+      // A value that a copy puts into two columns is new in the second.
+      if (kind == Kind.COPY
+          ? sourceOf(plan, position).filter(sources::add).isPresent()
+          : !assigns(table.columns().get(position).name())) {
+        carried.add(position);
+      }
+    }
+    return carried;
+  }
+
+  /** Returns the column below all projections that this one repeats, unless it is computed. */
+  private static Optional<Integer> sourceOf(Plan rows, int column) {
+    if (!(rows instanceof Project project)) {
+      return Optional.of(column);
+    }
+    return project.expressions().get(column) instanceof Expr.Input input
+        ? sourceOf(project.input(), input.index())
+        : Optional.empty();
   }
 
   boolean adds() {

@@ -1,5 +1,7 @@
 package org.geoquilt.session.dml;
 
+import org.geoquilt.operator.write.ConstraintChecker;
+import org.geoquilt.plan.RowConstraints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -71,7 +73,10 @@ final class WriteExecution {
   private final Load load;
   private final RowChanges changes;
   private final Runnable checkpoint;
-  private final RowRules rules;
+
+  /** This is null for a statement that adds no rows. */
+  private final RowConstraints constraints;
+
   private final ColumnNumbering numbering;
   private final Optional<NewRowPolicies> policies;
   private final RowSink sink;
@@ -103,7 +108,7 @@ final class WriteExecution {
     this.load = load;
     this.changes = changes;
     this.checkpoint = checkpoint;
-    rules = changes.adds() ? new RowRules(changes.table(), context) : null;
+    constraints = changes.adds() ? new RowRules(changes.table(), context).constraints().carrying(changes.carried()) : null;
     numbering =
         new ColumnNumbering(context, load, changes.table(), changes.numbered(), changes::assigns);
     policies =
@@ -117,7 +122,7 @@ final class WriteExecution {
             load,
             changes.table(),
             numbering,
-            rules == null ? null : rules.checker(),
+            constraints == null ? null : new ConstraintChecker(constraints),
             policies,
             context.invalidShapes());
     request = context.queries().request(changes.plan(), snapshot);
@@ -139,7 +144,7 @@ final class WriteExecution {
     if (!WritePlacement.endsInTasks(distributed)
         || policies.isPresent()
         || Determinism.sequenceCalls(request.plan()).findAny().isPresent()
-        || (numbering.fillsColumns() && !numbering.canFollowTasks(rules.constraints()))) {
+        || (numbering.fillsColumns() && !numbering.canFollowTasks(constraints))) {
       return throughGateway((_, _) -> {});
     }
     OptionalLong rows = ifFew();
@@ -338,7 +343,7 @@ final class WriteExecution {
           ids.map(
               each ->
                   new TableWrite.Additions(
-                      rules.constraints(),
+                      constraints,
                       numbering.increments(),
                       each,
                       changes.table().log().columnIds(),
