@@ -57,6 +57,16 @@ def small_disk(node: str, size: str) -> Path:
     return disk
 
 
+def hidden_quota(size: str) -> None:
+    """Puts the first cluster under one quota, which the free space does not show. It needs btrfs-progs, and `unshare --mount`."""
+    image, disk = SCRATCH / "image", SCRATCH / "cluster-0"
+    disk.mkdir()
+    for command in (f"truncate -s 20G {image}", f"mkfs.btrfs -q {image}", f"mount -o loop {image} {disk}",
+                    f"btrfs quota enable {disk}", f"btrfs qgroup limit {size} {disk}"):
+        subprocess.run(command.split(), check=True, capture_output=True)
+    atexit.register(subprocess.call, ["umount", "--lazy", disk])
+
+
 class Server:
     """A database that the PG variables in `env` describe."""
 

@@ -18,6 +18,9 @@ final class DiskShortage {
   /** History is worth giving up if it takes over this share of the wanted space. */
   private static final double LEAST_HISTORY = 0.05;
 
+  /** History's reserve is this share of the wanted free space, so at most a tenth of a disk. */
+  static final double RESERVE = 0.5;
+
   private final Supplier<Map<String, DiskSurvey.Use>> survey;
 
   DiskShortage(Supplier<Map<String, DiskSurvey.Use>> survey) {
@@ -56,11 +59,13 @@ final class DiskShortage {
 
   /**
    * On a disk that takes no write at all, dropping even a small table must free its room. That does
-   * not hold while more is there only for a while, since any user can make temporary tables.
+   * not hold while more is there only for a while, since any user can make temporary tables. A quota
+   * is met without warning, perhaps by rows that had to give way, so history keeps its reserve there.
    */
   private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
     long history = historyOn(node, all);
-    return history > LEAST_HISTORY * wantedBy(node, all)
+    double least = node.hasMetAQuota() ? RESERVE : LEAST_HISTORY;
+    return history > least * wantedBy(node, all)
         || (node.isUnwritable() && history > onDiskOf(node, all, DiskSurvey.Use::passingBytes));
   }
 
@@ -68,7 +73,7 @@ final class DiskShortage {
     return onDiskOf(node, all, DiskSurvey.Use::historyBytes);
   }
 
-  private static long onDiskOf(
+  static long onDiskOf(
       DiskSurvey.Use node, Map<String, DiskSurvey.Use> all, ToLongFunction<DiskSurvey.Use> bytes) {
     return all.values().stream()
         .filter(use -> use.disk().equals(node.disk()))

@@ -1,5 +1,9 @@
 package org.geoquilt.cluster.controller;
 
+import com.github.benmanes.caffeine.cache.Ticker;
+import org.geoquilt.metadata.member.Member;
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Map;
@@ -22,9 +26,6 @@ import org.geoquilt.rpc.RpcMethod;
  * not stand still until history expires, and its large ones pass while history exceeds its reserve.
  */
 public final class HistoryReserve {
-  /** History's reserve is this share of the wanted free space, so at most a tenth of a disk. */
-  private static final double RESERVE = 0.5;
-
   /** Writes stop this much early, or by an eighth of the wanted space if that is less. */
   private static final long MARGIN_BYTES = 64 << 20;
 
@@ -37,21 +38,32 @@ public final class HistoryReserve {
   private static final Duration PAUSE_PER_WORKER = Duration.ofMillis(30);
 
   private final Catalog catalog;
-  private final Function<RpcMethod.Unary<EmptyMessage, DiskSurvey.Use>, Map<String, DiskSurvey.Use>>
-      survey;
+  private final RpcClient client;
+  private final KnownQuotas quotas = new KnownQuotas(Ticker.systemTicker());
   private final AtomicBoolean isLooking = new AtomicBoolean();
   private volatile long lookedAt = System.nanoTime();
   private volatile boolean wasTight;
 
   HistoryReserve(Catalog catalog, RpcClient client) {
     this.catalog = catalog;
-    survey =
-        method ->
-            client.callAll(
-                Set.copyOf(catalog.members().workersUp()),
-                method,
-                new EmptyMessage(),
-                ANSWER_LIMIT);
+    this.client = client;
+  }
+
+  /** Asks the workers, and shows the quotas that they have met as their disks' sizes. */
+  private Map<String, DiskSurvey.Use> survey(RpcMethod.Unary<EmptyMessage, DiskSurvey.Use> method) {
+    Map<String, DiskSurvey.Use> uses =
+        client.callAll(Set.copyOf(catalog.members().workersUp()), method, new EmptyMessage(), ANSWER_LIMIT);
+    if (uses.values().stream().anyMatch(DiskSurvey.Use::hasMetAQuota)) {
+      Set<String> gateways =
+          catalog.members().all().stream()
+              .filter(member -> member.isAlive() && member.role() == Member.Role.GATEWAY)
+              .map(Member::name)
+              .collect(Collectors.toSet());
+      Map<String, DiskSurvey.Use> all = new HashMap<>(uses);
+      all.putAll(client.callAll(gateways, DiskSurvey.METHOD, new EmptyMessage(), ANSWER_LIMIT));
+      quotas.learn(all);
+    }
+    return quotas.shownIn(uses);
   }
 
   /**
@@ -92,7 +104,7 @@ public final class HistoryReserve {
   /** Returns whether so many disks are tight that a tile would lack its quorum. */
   private boolean look() {
     Set<String> tight =
-        Maps.filterValues(survey.apply(DiskSurvey.GLANCE), HistoryReserve::isTight).keySet();
+        Maps.filterValues(survey(DiskSurvey.GLANCE), HistoryReserve::isTight).keySet();
     boolean found = !tight.isEmpty() && ReplicaReports.lacksQuorumWithout(tight, catalog.layout());
     wasTight = found;
     lookedAt = System.nanoTime();
@@ -108,13 +120,13 @@ public final class HistoryReserve {
   }
 
   private boolean isWithinReserve() {
-    return isWithinReserve(survey.apply(DiskSurvey.METHOD));
+    return isWithinReserve(survey(DiskSurvey.METHOD));
   }
 
   /** Whether a tight disk has some history, but no more than its reserve. */
   static boolean isWithinReserve(Map<String, DiskSurvey.Use> uses) {
     return uses.values().stream()
         .filter(use -> isTight(use) && DiskShortage.historyOn(use, uses) > 0)
-        .anyMatch(use -> DiskShortage.historyOn(use, uses) <= RESERVE * use.wantedBytes());
+        .anyMatch(use -> DiskShortage.historyOn(use, uses) <= DiskShortage.RESERVE * use.wantedBytes());
   }
 }

@@ -1,5 +1,7 @@
 package org.geoquilt.cluster.controller;
 
+import java.util.function.LongPredicate;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -307,9 +309,31 @@ class DecisionsTest {
         .isEqualTo(giveWay);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "1000, false"})
+  void testQuotaThatWasMetIsTheDisksSizeForAWhile(long gatewaysScratch, boolean isTight) {
+    long ample = 1L << 40;
+    AtomicLong nanos = new AtomicLong();
+    KnownQuotas quotas = new KnownQuotas(nanos::get);
+    quotas.learn(
+        Map.of(
+            "a", new DiskSurvey.Use("home", 0, ample, 0, 0, 500, 1000, true, false),
+            "gateway", new DiskSurvey.Use("home", 0, ample, 0, 0, 0, gatewaysScratch, false, false)));
+    LongPredicate isTightAt =
+        lasting -> {
+          DiskSurvey.Use use = new DiskSurvey.Use("home", 0, ample, 0, 0, lasting, lasting, false, false);
+          return HistoryReserve.isTight(quotas.shownIn(Map.of("a", use)).get("a"));
+        };
+
+    assertThat(isTightAt.test(700)).isFalse();
+    assertThat(isTightAt.test(800)).isEqualTo(isTight);
+    nanos.set(KnownQuotas.MEMORY.toNanos());
+    assertThat(isTightAt.test(800)).isFalse();
+  }
+
   /** The workers share one quota, which only the gateway's scratch files may have filled. */
   @ParameterizedTest
-  @CsvSource({"1000, 0, 50, false", "0, 1000, 50, false", "0, 0, 50, true", "0, 0, 0, false"})
+  @CsvSource({"1000, 0, 500, false", "0, 1000, 500, false", "0, 0, 51, true", "0, 0, 50, false", "0, 0, 0, false"})
   void testHistoryGivesWayUnderAQuotaOnlyIfLastingRowsFilledIt(
       long workersScratch, long gatewaysScratch, long history, boolean givesWay) {
     long ample = 1L << 40;
