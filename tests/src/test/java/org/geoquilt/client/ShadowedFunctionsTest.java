@@ -89,6 +89,26 @@ class ShadowedFunctionsTest extends RestoreFixture {
     assertThat(sql.run("SELECT f()")).containsExactly("-400");
   }
 
+  /** A function that was replaced is older than the one that it calls. */
+  @ParameterizedTest
+  @ValueSource(strings = {"abs", "pg_size_pretty"})
+  void testRestoredBodyCallsALaterFunctionAndAnOlderBodyDoesNot(String name) throws Exception {
+    sql.run("CREATE FUNCTION present() RETURNS text RETURN %s(4::bigint)::text".formatted(name));
+    List<String> builtIn = sql.run("SELECT present()");
+    sql.run("BEGIN");
+    String caller = "CREATE FUNCTION %s() RETURNS text RETURN %s(4::bigint)::text || %s";
+    define("function", "f()", caller.formatted("f", name, "''"));
+    define("function", "g()", caller.formatted("g", name, "f()"));
+    define(
+        "function",
+        name + "(bigint)",
+        "CREATE FUNCTION %s(n bigint) RETURNS bigint RETURN n * 100".formatted(name));
+    sql.run("COMMIT");
+
+    assertThat(sql.run("SELECT f(), g()")).containsExactly("400|400400");
+    assertThat(sql.run("SELECT present()")).isEqualTo(builtIn);
+  }
+
   /** Such a view has the bare name in its text, as one that an upgrade has brought along does. */
   @Test
   void testBoundCallComesBeforeAFunctionOfTheSession() throws Exception {

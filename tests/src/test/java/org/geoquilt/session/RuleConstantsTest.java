@@ -100,10 +100,11 @@ class RuleConstantsTest extends RightsFixture {
       try (SqlClient sql = new SqlClient(own.connect())) {
         sql.run(
             """
-            CREATE SCHEMA birds; CREATE SCHEMA far;
+            CREATE SCHEMA birds; CREATE SCHEMA far; CREATE SEQUENCE numbers;
             CALL system.define('table', '%s', $$CREATE TABLE birds.notes (
               a oid DEFAULT 'plots'::regclass, b oid DEFAULT 'zones'::regclass,
-              c oid DEFAULT 'far.plots'::regclass, d oid DEFAULT 'twins'::regclass)$$);
+              c oid DEFAULT 'far.plots'::regclass, d oid DEFAULT 'twins'::regclass,
+              e text DEFAULT nextval('numbers'::regclass) || ' of ' || 'zones'::regclass::text)$$);
             CREATE TABLE birds.plots (); CREATE TABLE far.plots (); CREATE TABLE far.zones ();
             CREATE TABLE birds.twins (); CREATE TABLE twins ()"""
                 .formatted(new ListedName("birds", "notes").text()));
@@ -117,8 +118,8 @@ class RuleConstantsTest extends RightsFixture {
             ALTER TABLE far.plots RENAME TO c; SET search_path = birds""");
         assertThat(
                 sql.run(
-                    "INSERT INTO notes DEFAULT VALUES RETURNING a::regclass, b::regclass, c::regclass, d::regclass"))
-            .containsExactly("a|far.b|far.c|twins");
+                    "INSERT INTO notes DEFAULT VALUES RETURNING a::regclass, b::regclass, c::regclass, d::regclass, e"))
+            .containsExactly("a|far.b|far.c|twins|1 of far.b");
       }
     }
   }

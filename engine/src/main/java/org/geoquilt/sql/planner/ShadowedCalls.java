@@ -86,7 +86,7 @@ public final class ShadowedCalls {
 
   /**
    * Does the same for a RETURN body that has no bindings, be it from a backup or from release 0.3.
-   * It cannot have meant a later function.
+   * A body that means a built-in function is given its schema when a user's takes the name.
    */
   public static UserFunction restored(UserFunction function, Namespace namespace) {
     return FunctionText.mapBody(
@@ -96,7 +96,7 @@ public final class ShadowedCalls {
                 OWN,
                 body,
                 namedIn(body, namespace).stream()
-                    .filter(each -> each.oid() < function.oid())
+                    .filter(each -> each.oid() != function.oid())
                     .toList()));
   }
 
@@ -105,6 +105,21 @@ public final class ShadowedCalls {
     return new RightsChange.CreatePolicy(
         create.table(),
         create.policy().mapConditions(text -> withSchema(OWN, "SELECT", text, namespace)));
+  }
+
+  /** Returns the other functions whose RETURN bodies have a call that a new one would take over. */
+  public static List<UserFunction> callersOf(UserFunction added, Namespace namespace) {
+    return !isShadowed(added) || namespace.relation(added.oid()).isPresent()
+        ? List.of()
+        : namespace.functions().stream()
+            .filter(each -> !sparing(each, added, namespace).equals(FunctionText.current(each, namespace)))
+            .toList();
+  }
+
+  /** Returns a function whose calls go on meaning the built-in one, once the other is added. */
+  public static UserFunction sparing(UserFunction caller, UserFunction added, Namespace namespace) {
+    return FunctionText.mapBody(
+        FunctionText.current(caller, namespace), body -> withSchema("pg_catalog", body, List.of(added)));
   }
 
   private static boolean isShadowed(UserFunction function) {

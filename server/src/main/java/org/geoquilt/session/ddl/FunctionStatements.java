@@ -1,5 +1,6 @@
 package org.geoquilt.session.ddl;
 
+import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import java.util.Arrays;
@@ -49,10 +50,43 @@ record FunctionStatements(StatementContext context) {
     }
     requireNoRival(function);
     context.transaction().keep(create.definition().length());
+    List<UserFunction> restoredCallers = new ArrayList<>();
+    Namespace before = context.snapshot().namespace();
+    for (UserFunction caller : ShadowedCalls.callersOf(function, before)) {
+      if (create.restored() && !isCommitted(caller)) {
+        restoredCallers.add(FunctionText.current(caller, before));
+      } else if (caller.sources().isEmpty() && isValid(caller)) {
+        load.ddl().put(ShadowedCalls.sparing(caller, function, before));
+      }
+    }
+    store(function, create.restored(), load);
+    // A backup lists a replaced function before one that only its later body calls.
+    restoredCallers.forEach(caller -> store(caller.withDefinition(caller.definition(), List.of()), true, load));
+    requireWorkingUsers(function);
+    return new StatementResult.Done(COMMAND);
+  }
+
+  private boolean isCommitted(UserFunction function) {
+    return context.transaction().pin().orElseThrow().snapshot().namespace().relation(function.oid()).isPresent();
+  }
+
+  private boolean isValid(UserFunction function) {
+    try {
+      FunctionCheck.requireValid(function, context);
+      return true;
+    } catch (SqlException invalid) {
+      if (!invalid.blamesStatement()) {
+        throw invalid;
+      }
+      return false;
+    }
+  }
+
+  private void store(UserFunction function, boolean isRestored, Load load) {
     load.ddl().put(function);
     try {
       UserFunction meant =
-          create.restored()
+          isRestored
               ? ShadowedCalls.restored(function, context.snapshot().namespace())
               : function;
       FunctionCheck.requireValid(meant, context);
@@ -60,13 +94,11 @@ record FunctionStatements(StatementContext context) {
     } catch (SqlException invalid) {
       // A dump may make a function before what it names. Such a body is then not bound.
       if (!invalid.blamesStatement()
-          || !(create.restored()
+          || !(isRestored
               || context.setting("check_function_bodies").matches("(?i)off|false|no|0"))) {
         throw invalid;
       }
     }
-    requireWorkingUsers(function);
-    return new StatementResult.Done(COMMAND);
   }
 
   /** Fails if a view or a policy that leads to a replaced function cannot use its new body. */

@@ -91,10 +91,7 @@ public final class RuleConstants {
   }
 
   private static TableRule bindStoredNames(TableRule rule, Table table, Namespace namespace) {
-    // A default keeps the name that its sequence once had, which may be a table's by now.
-    return rule instanceof TableRule.Default given && !given.sequences().isEmpty()
-        ? rule
-        : SchemaDump.orStored(() -> bind(rule, name -> onlyMeaning(name, table, namespace)), rule);
+    return SchemaDump.orStored(() -> bind(rule, name -> onlyMeaning(name, table, namespace)), rule);
   }
 
   private static Optional<Relation> onlyMeaning(TableName name, Table user, Namespace namespace) {
