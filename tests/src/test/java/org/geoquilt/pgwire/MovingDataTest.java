@@ -96,6 +96,46 @@ class MovingDataTest {
   }
 
   @Test
+  void testViewsThatCompareShapesGoOutAndComeBack() {
+    List<String> views =
+        """
+        SELECT id FROM t WHERE g && ANY (ARRAY[h]) OR g = ALL (SELECT h FROM t)
+        SELECT id, g <> h AS a, g <> ALL (ARRAY[h, g]) AS b, g <> ANY (SELECT h FROM t) AS c FROM t
+        SELECT id, g IN (h, 'POINT(3 3)') AS a, g NOT IN (h, NULL) AS b, id IN (1, 2) AS c FROM t
+        SELECT id, g IN (SELECT h FROM t) AS a, NOT g NOT IN (SELECT h FROM t WHERE id < 3) AS b FROM t
+        SELECT id, (id, g) = (id, h) AS a, (g, 1) <> (h, 1) AS b, (id, g) IN ((1, h), (2, h)) AS c FROM t
+        SELECT id, CASE g WHEN h THEN 1 WHEN 'POINT(2 2)' THEN 2 ELSE CASE id WHEN 3 THEN 3 END END FROM t
+        SELECT id, g IS DISTINCT FROM h AS a, g::geography IS NOT DISTINCT FROM h::geography AS b FROM t
+        SELECT id, nullif(g, h), ST_X(nullif(nullif(g, h), 'POINT(2 2)')), nullif(id, 1) AS n FROM t
+        SELECT count(*), g IS DISTINCT FROM h AS differs FROM t GROUP BY g IS DISTINCT FROM h
+        SELECT id, path FROM t, ST_Dump(t.g) st_dump(path, part)
+        WITH st_area(n) AS (SELECT 1) SELECT n FROM st_area
+        """
+            .lines()
+            .toList();
+    sql(
+        geoquilt,
+        """
+        CREATE TABLE t (id int, g geometry, h geometry CHECK (h IS DISTINCT FROM 'POINT(9 9)'));
+        INSERT INTO t VALUES (1, 'POINT(1 1)', 'POINT(1 1)'), (2, 'POINT(2 2)', 'POINT(3 3)'),
+          (3, 'POINT(3 3)', NULL), (4, NULL, NULL)""");
+    StringBuilder question = new StringBuilder();
+    for (int at = 0; at < views.size(); at++) {
+      sql(geoquilt, "CREATE VIEW v%d AS %s".formatted(at, views.get(at)));
+      question.append("TABLE v%d ORDER BY 1;".formatted(at));
+    }
+    String expected = sql(geoquilt, question.toString());
+
+    String dump = dump(geoquilt, "--no-owner");
+    script(postgis, dump);
+    sql(geoquilt, "DROP TABLE t CASCADE; DROP VIEW v" + (views.size() - 1));
+    script(geoquilt, dump);
+
+    assertThat(sql(postgis, question.toString())).isEqualTo(expected);
+    assertThat(sql(geoquilt, question.toString())).isEqualTo(expected);
+  }
+
+  @Test
   void testParallelDumpGoesIntoPostgis() throws Exception {
     script(geoquilt, resource("estate.sql"));
     Programs.run(

@@ -57,10 +57,13 @@ final class ExpressionGrammar {
   private SqlNode above(Precedence floor) {
     return tokens.nested(
         () -> {
+          int start = tokens.position();
           SqlNode left = prefixed();
+          nodes.spans().note(left, start, tokens.position());
           for (Precedence level = nextLevel(); level.compareTo(floor) > 0; level = nextLevel()) {
             tokens.deepen();
             left = extended(left, level);
+            nodes.spans().note(left, start, tokens.position());
           }
           return left;
         });

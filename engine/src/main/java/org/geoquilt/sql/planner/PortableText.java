@@ -1,5 +1,8 @@
 package org.geoquilt.sql.planner;
 
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -143,8 +146,13 @@ public record PortableText(NameEnvironment session) {
         ViewText.current(view.view().orElseThrow(), session.snapshot().namespace()));
   }
 
-  private String qualify(List<Token> stored, int from, int to, List<Type> parameters) {
-    List<Token> query = withPlainTimes(stored, parameters);
+  private String qualify(List<Token> stored, int from, int end, List<Type> parameters) {
+    List<Token> query = withPortableComparisons(withPlainTimes(stored, parameters), parameters);
+    int to = end + query.size() - stored.size();
+    Predicate<Integer> isCall =
+        unlessRefused(() -> FunctionBody.parse(query))
+            .<Predicate<Integer>>map(parsed -> parsed.calls()::containsKey)
+            .orElse(_ -> true);
     List<TableReference> references = new TableReferences(query).all();
     Set<Integer> databases = databaseNames(query, references);
     Set<Integer> tables =
@@ -165,12 +173,21 @@ public record PortableText(NameEnvironment session) {
       } else if (operators.contains(at) && !query.get(at - 1).is(".")) {
         qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
         continue;
-      } else if (tables.contains(at) || functions.contains(at) || isOfExtension(query, at)) {
+      } else if (tables.contains(at) || functions.contains(at) || isOfExtension(query, at, isCall.test(at))) {
         qualified.addAll(Lexer.tokens(PREFIX));
       }
       qualified.add(token);
     }
     return Token.written(qualified);
+  }
+
+  private List<Token> withPortableComparisons(List<Token> query, List<Type> parameters) {
+    Function<List<Token>, Optional<Map<String, Type>>> describe =
+        text -> {
+          Observer observer = new Observer("", true, parameters);
+          return observer.headings(text).map(_ -> observer.operands);
+        };
+    return unlessRefused(() -> ShapeComparisons.respell(query, describe)).orElse(query);
   }
 
   /** Stored times are read in UTC and with the month first, and a dump in any way. */
@@ -240,7 +257,7 @@ public record PortableText(NameEnvironment session) {
         .orElseThrow();
   }
 
-  private static boolean isOfExtension(List<Token> query, int at) {
+  private static boolean isOfExtension(List<Token> query, int at, boolean isCall) {
     Token name = query.get(at);
     if (at == 0 || !name.names(name.text()) || query.get(at - 1).is(".")) {
       return false;
@@ -248,7 +265,7 @@ public record PortableText(NameEnvironment session) {
     Token before = query.get(at - 1);
     Token after = query.get(Math.min(at + 1, query.size() - 1));
     return after.is("(")
-        ? FUNCTION.matcher(name.text()).matches()
+        ? (isCall ? FUNCTION : TYPE).matcher(name.text()).matches()
         : TYPE.matcher(name.text()).matches()
             && (before.is("::")
                 || after.kind() == Token.Kind.STRING
@@ -290,6 +307,7 @@ public record PortableText(NameEnvironment session) {
   /** Describes a query, and notes which of its functions and operators take a shape. */
   private final class Observer implements NameEnvironment {
     private final Set<String> spatial = new HashSet<>();
+    private final Map<String, Type> operands = new HashMap<>();
     private final String probed;
     private final boolean usesKeys;
 
@@ -327,6 +345,10 @@ public record PortableText(NameEnvironment session) {
 
     @Override
     public Optional<Expr> call(String function, List<Expr> arguments) {
+      if (function.startsWith(ShapeComparisons.PROBE)) {
+        operands.put(function, arguments.getFirst().type());
+        return Optional.of(arguments.getFirst());
+      }
       if (arguments.stream().anyMatch(each -> TYPE.matcher(each.type().sqlName()).matches())
           && !function.equals("||")) {
         spatial.add(function);

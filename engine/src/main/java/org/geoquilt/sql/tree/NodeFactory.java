@@ -52,6 +52,7 @@ public final class NodeFactory {
   private final ParameterOrder parameters = new ParameterOrder();
   private final Literals literals = new Literals();
   private final ColumnMentions mentions = new ColumnMentions();
+  private final ExpressionSpans spans = new ExpressionSpans();
   private int aliases;
   private boolean takesAllColumns;
 
@@ -121,6 +122,10 @@ public final class NodeFactory {
 
   public ColumnMentions mentions() {
     return mentions;
+  }
+
+  public ExpressionSpans spans() {
+    return spans;
   }
 
   public Literals literals() {
