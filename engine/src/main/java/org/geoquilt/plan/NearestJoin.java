@@ -15,7 +15,6 @@ import org.geoquilt.expression.ir.Expr;
  *     NULL is farther than anything
  * @param tieBreaks they leave no ties between rows that differ, so that every copy of the plan and
  *     every replica chooses the same rows
- * @param count at least 1
  */
 public record NearestJoin(
     JoinKind kind,
@@ -24,7 +23,7 @@ public record NearestJoin(
     Expr condition,
     Expr distance,
     List<TieBreak> tieBreaks,
-    long count)
+    NearestCount count)
     implements Plan {
   /** A further key, by which right rows at the same distance are ordered. */
   public record TieBreak(Expr value, boolean descending, boolean nullsFirst) {}

@@ -32,7 +32,7 @@ public record NearestSearch(
     Expr condition,
     List<Expr> keys,
     List<SortKey> order,
-    long count,
+    NearestCount count,
     double sideRows)
     implements Plan {
   public static final List<Type> ADDED_COLUMNS = List.of(Type.INTEGER, Type.DOUBLE);

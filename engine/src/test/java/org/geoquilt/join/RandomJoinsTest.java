@@ -1,5 +1,6 @@
 package org.geoquilt.join;
 
+import org.geoquilt.plan.NearestCount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.expression.Expressions.call;
 
@@ -338,24 +339,31 @@ class RandomJoinsTest {
       JoinKind kind = random.nextBoolean() ? JoinKind.INNER : JoinKind.LEFT;
       int count = random.nextInt(1, 4);
       Evaluator measure = ExpressionCompiler.compile(distance);
-      Comparator<Object[]> order =
+      Comparator<Object[]> nearer =
           Comparator.comparing(
                   (Object[] pair) ->
                       (Double) measure.evaluate(Batch.ofRows(both, List.<Object[]>of(pair))).get(0),
-                  Comparator.nullsLast(Comparator.naturalOrder()))
-              .thenComparing(pair -> (Long) pair[width]);
+                  Comparator.nullsLast(Comparator.naturalOrder()));
+      // No number is drawn for this, so that each seed keeps its tables and its other joins.
+      boolean withTies = left.rows.size() % 3 == 0;
+      Comparator<Object[]> order = withTies ? nearer : nearer.thenComparing(pair -> (Long) pair[width]);
       Join all = new Join(kind, left.plan, right.plan, condition);
       return new Known(
           PlanBuilder.project(
-              new NearestJoin(kind, left.plan, side, condition, distance, byId, count),
+              new NearestJoin(kind, left.plan, side, condition, distance, byId, new NearestCount(count, withTies)),
               PlanBuilder.columns(all)),
           left.rows.stream()
               .flatMap(
                   row ->
-                      nestedLoops(all, both, List.<Object[]>of(row), right.rows).stream()
-                          .sorted(order)
-                          .limit(count))
+                      first(nestedLoops(all, both, List.<Object[]>of(row), right.rows), order, count, withTies))
               .toList());
+    }
+
+    private static Stream<Object[]> first(List<Object[]> pairs, Comparator<Object[]> order, int count, boolean withTies) {
+      List<Object[]> sorted = pairs.stream().sorted(order).toList();
+      return withTies && sorted.size() > count
+          ? sorted.stream().takeWhile(pair -> order.compare(pair, sorted.get(count - 1)) <= 0)
+          : sorted.stream().limit(count);
     }
 
     private Expr spatial(Expr one, Expr second, List<Type> types) {

@@ -1,5 +1,9 @@
 package org.geoquilt.join.nearest;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -25,6 +29,7 @@ final class NearestHeaps {
   private record Entry(Object[] keys, Object[] neighbour) {}
 
   private final long count;
+  private final boolean withTies;
   private final Comparator<Entry> order;
   private final MemoryReservation memory;
   private final IdentityHashMap<Geometry, Integer> holders = new IdentityHashMap<>();
@@ -32,9 +37,13 @@ final class NearestHeaps {
   /** The worst of each is at its head. */
   private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
 
+  /** For some rows, the neighbours outside the heap that are as far as its worst. */
+  private final ListMultimap<Integer, Entry> ties = ArrayListMultimap.create();
+
   NearestHeaps(NearestSearch plan, int rows, MemoryReservation memory) {
     this.memory = memory;
-    count = plan.count();
+    count = plan.count().rows();
+    withTies = plan.count().withTies();
     order =
         plan.order().stream()
             .map(key -> by(key, plan.keys().get(key.column()).type()))
@@ -65,14 +74,34 @@ final class NearestHeaps {
         continue;
       }
       Object[] key = values(keys.columns(), pair);
-      if (heap.size() < count || order.compare(new Entry(key, null), heap.element()) < 0) {
+      if (withTies || heap.size() < count || order.compare(new Entry(key, null), heap.element()) < 0) {
         Entry entry = new Entry(key, values(neighbours, pair));
         heap.add(entry);
         account(entry, 1);
       }
       if (heap.size() > count) {
-        account(heap.remove(), -1);
+        removeWorst((int) rows[pair]);
       }
+    }
+  }
+
+  private void removeWorst(int row) {
+    PriorityQueue<Entry> heap = heaps.get(row);
+    Entry worst = heap.remove();
+    if (!withTies) {
+      account(worst, -1);
+      return;
+    }
+    Object farthest = heap.element().keys[0];
+    List<Entry> tied = ties.get(row);
+    if (!tied.isEmpty() && !Objects.equals(tied.getFirst().keys[0], farthest)) {
+      tied.forEach(entry -> account(entry, -1));
+      tied.clear();
+    }
+    if (Objects.equals(worst.keys[0], farthest)) {
+      tied.add(worst);
+    } else {
+      account(worst, -1);
     }
   }
 
@@ -115,6 +144,6 @@ final class NearestHeaps {
 
   /** A row's neighbours, the nearest first. */
   List<Object[]> of(int row) {
-    return heaps.get(row).stream().sorted(order).map(Entry::neighbour).toList();
+    return Stream.concat(heaps.get(row).stream(), ties.get(row).stream()).sorted(order).map(Entry::neighbour).toList();
   }
 }

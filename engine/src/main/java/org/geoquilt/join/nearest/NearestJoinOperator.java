@@ -1,5 +1,6 @@
 package org.geoquilt.join.nearest;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -57,6 +58,12 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   /** Of all the neighbours that are kept at once, unless one row has more. */
   private static final long MOST_ENTRIES = 1 << 16;
 
+  /** A search with ties takes fewer rows at once, as if each had this many neighbours more. */
+  private static final long ROOM_FOR_TIES = 64;
+
+  /** A joined row only refers to its two halves, until its values are read. */
+  private static final long JOINED_ROW_BYTES = 64;
+
   /**
    * What scanning a row and ranking a pair with equal keys cost, if a search's candidate costs 1.
    */
@@ -108,7 +115,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       if (whole == null) {
         return null;
       }
-      int rows = Math.clamp(MOST_ENTRIES / plan.count(), 1, Integer.MAX_VALUE);
+      long entries = LongMath.saturatedAdd(plan.count().rows(), plan.count().withTies() ? ROOM_FOR_TIES : 0);
+      int rows = Math.clamp(MOST_ENTRIES / entries, 1, Integer.MAX_VALUE);
       slices = BatchSource.inSlices(whole.size(), rows, whole::slice);
       batch = slices.next();
     }
@@ -159,8 +167,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
 
     /** Returns whether it turned to the keys, and so has joined the waiting rows too. */
     private boolean searchFartherAndFarther(int[] rows, int[] waiting) {
-      long most = Math.max(plan.count(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
-      long wanted = order.ofPair == null ? plan.count() : plan.count() + 1;
+      long most = Math.max(plan.count().rows(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
+      long wanted = order.ofPair == null ? plan.count().rows() : plan.count().rows() + 1;
       int[] pending = rows;
       for (; pending.length > 0 && wanted <= most + 1; wanted *= 4) {
         pending = searchRuns(pending, (int) wanted);
@@ -205,7 +213,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
 
     /** Returns the rows that must look at more than so many. */
     private int[] searchRuns(int[] rows, int wanted) {
-      Ranking ranking = new Ranking(order, surroundings, batch, places, wanted, output::add);
+      Ranking ranking = new Ranking(order, surroundings, batch, places, wanted, this::addRanked);
       int[] pending = rows;
       double gap = firstGap();
       int rounds = plan.bounded() ? MOST_ROUNDS_IF_BOUNDED : MOST_ROUNDS;
@@ -228,6 +236,13 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       return ranking.unfinished.toIntArray();
     }
 
+    private void addRanked(Batch joined) {
+      if (plan.count().withTies()) {
+        memory.add(JOINED_ROW_BYTES * joined.size());
+      }
+      output.add(joined);
+    }
+
     private boolean mayTurnToKeys() {
       return !hasTriedKeys && !plan.bounded() && !order.equalities.equals(Expr.TRUE);
     }
@@ -238,7 +253,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
      * whether these rows have been joined.
      */
     private boolean turnsToKeys(int[] rows) {
-      double bySearch = rows.length * (double) plan.count() / selectivity;
+      double bySearch = rows.length * (double) plan.count().rows() / selectivity;
       double byKeys = plan.sideRows() * (SCAN_COST + PAIR_COST * rows.length * selectivity);
       if (!mayTurnToKeys() || !task.context.takesFastPath(byKeys < bySearch)) {
         return false;
@@ -266,7 +281,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   private Surroundings surroundings() {
     if (surroundings != null
         || !plan.byDistance()
-        || plan.count() > MOST_WANTED
+        || plan.count().rows() > MOST_WANTED
         || join.side().extent().isEmpty()) {
       return surroundings;
     }
@@ -282,7 +297,7 @@ public final class NearestJoinOperator extends ConcatenatedSource {
   private double firstGap() {
     Box extent = join.side().extent();
     double size = Math.min(extent.margin(), metric.isGeodesic() ? 360 : Double.MAX_VALUE);
-    return FIRST_SHARE * size * Math.sqrt(plan.count() / Math.max(1, plan.sideRows()));
+    return FIRST_SHARE * size * Math.sqrt(plan.count().rows() / Math.max(1, plan.sideRows()));
   }
 
   @Override

@@ -68,7 +68,7 @@ final class RadiusSearch {
       NearestOrder order, JoinContext task, SpatialJoinOperator join, MemoryReservation memory) {
     this.order = order;
     plan = order.plan;
-    sharesAnswerOfNull = order.treatsProbesAlike && plan.count() <= MOST_SHARED;
+    sharesAnswerOfNull = order.treatsProbesAlike && plan.count().rows() <= MOST_SHARED;
     geometry = ExpressionCompiler.compile(plan.edge().probe().geometry());
     this.task = task;
     this.join = join;

@@ -22,7 +22,8 @@ import org.geoquilt.join.probe.FactorizedRows;
 /**
  * Top-k for many probes at once. It sorts each probe's candidates by their exact keys, and of the
  * first m keeps the first k that pass the join's condition. If there are k, no other row can come
- * before them. If not, the probe needs a greater m.
+ * before them. If not, the probe needs a greater m. With ties, both numbers extend to all that are
+ * as far as their last.
  */
 final class Ranking {
   /** The pairs that are ranked together, unless one probe has more. */
@@ -78,7 +79,8 @@ final class Ranking {
    * For {@code rows[from]} up to, and without, {@code rows[to]}, whose m nearest are among these.
    */
   void add(int[] rows, int from, int to, boolean atOnePlace, List<Candidate> candidates) {
-    int shared = atOnePlace && order.dependsOnPlaceAlone ? Math.ceilDiv(MOST_PAIRS, wanted) : 1;
+    int each = order.plan.count().withTies() ? Math.max(wanted, candidates.size()) : wanted;
+    int shared = atOnePlace && order.dependsOnPlaceAlone ? Math.ceilDiv(MOST_PAIRS, each) : 1;
     for (int first = from; first < to; first += shared) {
       for (int i = 0; i < candidates.size(); i++) {
         groupOfPair.add(groupEnds.size());
@@ -86,7 +88,7 @@ final class Ranking {
       }
       probes.addElements(probes.size(), rows, first, Math.min(shared, to - first));
       groupEnds.add(probes.size());
-      if (Math.max(slotOfPair.size(), (long) probes.size() * wanted) >= MOST_PAIRS) {
+      if (Math.max(slotOfPair.size(), (long) probes.size() * each) >= MOST_PAIRS) {
         flush();
       }
     }
@@ -221,6 +223,10 @@ final class Ranking {
       return order.byTieBreaks.compare(ties, pair, ties, other);
     }
 
+    private boolean isKeptTie(int pair, int next) {
+      return order.plan.count().withTies() && Double.compare(distances[pair], distances[next]) == 0;
+    }
+
     void keepNearest() {
       int[] sorted = RowNumbers.range(0, left.length);
       IntComparator nearer = this::compare;
@@ -229,6 +235,9 @@ final class Ranking {
       for (int group = 0; group < groupEnds.size(); group++) {
         IntArrays.quickSort(sorted, starts[group], starts[group + 1], nearer);
         int end = Math.min(starts[group + 1], starts[group] + wanted);
+        while (end < starts[group + 1] && isKeptTie(sorted[end - 1], sorted[end])) {
+          end++;
+        }
         for (int at = groupStart(group); at < groupEnds.getInt(group); at++) {
           for (int rank = starts[group]; rank < end; rank++) {
             firstLeft.add(probes.getInt(at));
@@ -256,8 +265,12 @@ final class Ranking {
           while (next < passing.length && firstLeft[passing[next]] == probe) {
             next++;
           }
-          if (next - first >= order.plan.count()) {
-            kept.addElements(kept.size(), passing, first, (int) order.plan.count());
+          if (next - first >= order.plan.count().rows()) {
+            int end = first + (int) order.plan.count().rows();
+            while (end < next && isKeptTie(firstPairs[passing[end - 1]], firstPairs[passing[end]])) {
+              end++;
+            }
+            kept.addElements(kept.size(), passing, first, end - first);
           } else {
             (starts[group + 1] - starts[group] < wanted ? exhausted : unfinished).add(probe);
           }

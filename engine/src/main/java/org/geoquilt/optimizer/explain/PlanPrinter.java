@@ -239,7 +239,7 @@ public final class PlanPrinter {
             search.edge(),
             () -> JoinMeter.nameOf(search));
     List<String> side = joined.columns().subList(probes.size(), joined.columns().size());
-    String title = "%s, for the nearest %d".formatted(joined.title(), search.count());
+    String title = "%s, for the nearest %s".formatted(joined.title(), search.count());
     return new ExplainNode(title, joined.details(), joined.inputs(), concat(input.columns(), side));
   }
 

@@ -72,7 +72,7 @@ public final class PredicatePushdown {
               Expr on,
               Expr distance,
               var ties,
-              long count) -> {
+              var count) -> {
         BitSet columns = PlanBuilder.range(0, left.types().size());
         Plan filtered = push(left, extract(all, condition -> canPushTo(columns, condition)));
         yield PlanBuilder.filter(

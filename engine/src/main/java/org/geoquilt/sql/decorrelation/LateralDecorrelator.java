@@ -1,5 +1,6 @@
 package org.geoquilt.sql.decorrelation;
 
+import org.geoquilt.plan.NearestCount;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,10 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
       return join(flat.get());
     }
     return switch (inner) {
-      case Project project -> attach(project.input()).project(project.expressions(), correlation);
+      case Project project ->
+          WindowedLimit.extendedByTies(project)
+              .flatMap(first -> nearest(first, true))
+              .orElseGet(() -> attach(project.input()).project(project.expressions(), correlation));
       case Filter filter when kind == JoinKind.INNER || hasAtMostOneRow(filter.input()) ->
           filter(filter);
       case Aggregate aggregate -> new CorrelatedAggregate(this, aggregate).attach();
@@ -49,9 +53,8 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
       case Limit limit when kind == JoinKind.INNER || (limit.offset() == 0 && limit.count() > 0) ->
           WindowedLimit.pushed(limit)
               .filter(pushed -> isNearestSearch(pushed.first()))
-              .filter(pushed -> !pushed.isBound() || Determinism.isRepeatable(outer))
               .map(pushed -> attach(pushed.plan()))
-              .or(() -> nearest(limit))
+              .or(() -> nearest(limit, false))
               .orElseGet(() -> firstRows(limit));
       case Window window when kind == JoinKind.INNER && readsShape(window) -> window(window);
       case Generate generate
@@ -218,12 +221,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
         .filter(flat -> isDistance(flat.columns().get(first.column())));
   }
 
-  private Optional<JoinedSubquery> nearest(Limit limit) {
+  private Optional<JoinedSubquery> nearest(Limit limit, boolean withTies) {
     return candidatesOfNearest(limit)
-        .map(flat -> nearest(flat, ((Sort) limit.input()).keys(), limit.count()));
+        .map(flat -> nearest(flat, ((Sort) limit.input()).keys(), new NearestCount(limit.count(), withTies)));
   }
 
-  private JoinedSubquery nearest(FlattenedSubquery flat, List<SortKey> order, long count) {
+  private JoinedSubquery nearest(FlattenedSubquery flat, List<SortKey> order, NearestCount count) {
     Plan right = markedIfOuter(flat.plan());
     List<Expr> columns = flat.columns().stream().map(column -> overJoin(column, right)).toList();
     List<NearestJoin.TieBreak> tieBreaks =
@@ -256,7 +259,7 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     long last = LongMath.saturatedAdd(limit.offset(), limit.count());
     LateralDecorrelator each = new LateralDecorrelator(kind, keyed.plan(), correlation);
     JoinedSubquery all =
-        each.nearest(new Limit(limit.input(), 0, last)).orElseGet(() -> each.attach(limit.input()));
+        each.nearest(new Limit(limit.input(), 0, last), false).orElseGet(() -> each.attach(limit.input()));
     List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);

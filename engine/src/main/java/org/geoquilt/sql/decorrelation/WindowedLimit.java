@@ -1,5 +1,6 @@
 package org.geoquilt.sql.decorrelation;
 
+import org.geoquilt.plan.WindowCall;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +32,8 @@ import org.geoquilt.plan.Window;
  *
  * @param first the limit that now lies below the window
  * @param plan has the rows of the original limit
- * @param isBound whether that limit only bounds the window's rows, and so is read twice
  */
-record WindowedLimit(Limit first, Plan plan, boolean isBound) {
+record WindowedLimit(Limit first, Plan plan) {
   private static final Set<String> RANKS = Set.of("row_number", "rank", "dense_rank");
 
   /** Returns nothing unless the limit has such a window below it. */
@@ -72,7 +72,7 @@ record WindowedLimit(Limit first, Plan plan, boolean isBound) {
     if (window.order().isEmpty() || !beginsWith(order, byValues(window.order(), keyed))) {
       return Optional.empty();
     }
-    boolean isBound =
+    boolean needsTies =
         IntStream.range(0, window.calls().size()).anyMatch(call -> isRowNumber(window, call))
             && !beginsWith(order, byValues(window.sortKeys(), keyed));
     long count = LongMath.saturatedAdd(limit.offset(), limit.count());
@@ -80,37 +80,36 @@ record WindowedLimit(Limit first, Plan plan, boolean isBound) {
     Limit first = new Limit(new Sort(all, order, count), 0, count);
     Plan rows =
         new Project(
-            isBound ? upTo(first, all, order.getFirst().column()) : first,
+            needsTies ? withTies(first) : first,
             PlanBuilder.columns(window.input()));
     Plan ranked = new Project(window.mapInputs(_ -> rows), above.columns);
     Plan kept =
-        limit.offset() == 0 && !isBound
+        limit.offset() == 0 && !needsTies
             ? ranked
             : limit.mapInputs(_ -> sort.mapInputs(_ -> ranked));
-    return Optional.of(new WindowedLimit(first, kept, isBound));
+    return Optional.of(new WindowedLimit(first, kept));
   }
 
-  /**
-   * Returns the rows whose key is at most the greatest of the first rows', by an ascending order
-   * with NULLs last. If too few of those have a key, it returns all rows.
-   */
-  private static Plan upTo(Limit first, Plan all, int key) {
-    Type type = all.types().get(key);
-    Plan bound =
-        new Aggregate(
-            first,
-            List.of(),
-            List.of(
-                PlanBuilder.call("count", Type.BIGINT, key), PlanBuilder.call("max", type, key)));
-    List<Expr> totals = PlanBuilder.columns(bound);
-    List<Expr> columns = PlanBuilder.columns(all.types(), totals.size());
-    Expr isFull = Expressions.call("=", totals.getFirst(), PlanBuilder.bigint(first.count()));
-    Expr isWithin = Expressions.call("<=", columns.get(key), totals.getLast());
-    Plan near = new Join(JoinKind.INNER, new Filter(bound, isFull), all, isWithin);
-    Plan any =
-        new Join(
-            JoinKind.INNER, new Filter(bound, Expressions.call("not", isFull)), all, Expr.TRUE);
-    return new Union(List.of(new Project(near, columns), new Project(any, columns)));
+  /** Returns the rows of a top-N, and all those that tie with its last in the first key. */
+  private static Plan withTies(Limit first) {
+    Sort sort = (Sort) first.input();
+    WindowCall rank = new WindowCall(PlanBuilder.call("rank", Type.BIGINT));
+    Plan ranked = new Window(sort.input(), List.of(), sort.keys().subList(0, 1), List.of(rank));
+    Expr isFirst =
+        Expressions.call("<=", PlanBuilder.lastColumn(ranked), PlanBuilder.bigint(first.count()));
+    return new Project(new Filter(ranked, isFirst), PlanBuilder.columns(sort));
+  }
+
+  /** Returns the top-N whose rows and ties the plan gives, if {@link #pushed} has made it so. */
+  static Optional<Limit> extendedByTies(Project plan) {
+    if (plan.input() instanceof Filter(Window window, Expr.Call condition)
+        && condition.arguments().getLast() instanceof Expr.Constant(Long count, _)
+        && count > 0
+        && !window.order().isEmpty()) {
+      return Optional.of(new Limit(new Sort(window.input(), window.order(), count), 0, count))
+          .filter(first -> withTies(first).equals(plan));
+    }
+    return Optional.empty();
   }
 
   private static boolean beginsWith(List<SortKey> keys, List<SortKey> start) {
