@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SyncMarkTest {
   private static final int HEADER_BYTES = 16;
   private static final int RECORD_BYTES = 49;
+  private static final int END_OF_NUMBER = 32;
   private static final int TRIALS = 40;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -123,12 +124,13 @@ class SyncMarkTest {
     return copy.directory().resolve("version-2/log.1");
   }
 
-  /** Zeroes a record from its start, or from within, and leaves the later ones whole. */
+  /** Zeroes a part of a record that has its number, and leaves the later ones whole. */
   private void zero(long transaction) throws IOException {
     byte[] bytes = Files.readAllBytes(log());
-    int end = HEADER_BYTES + Math.toIntExact(transaction) * RECORD_BYTES;
-    int lost = random.nextBoolean() ? RECORD_BYTES : random.nextInt(1, RECORD_BYTES);
-    Arrays.fill(bytes, end - lost, end, (byte) 0);
+    int start = HEADER_BYTES + Math.toIntExact(transaction - 1) * RECORD_BYTES;
+    int from = random.nextBoolean() ? 0 : random.nextInt(END_OF_NUMBER);
+    int to = random.nextBoolean() ? RECORD_BYTES : random.nextInt(END_OF_NUMBER, RECORD_BYTES);
+    Arrays.fill(bytes, start + from, start + to, (byte) 0);
     Files.write(log(), bytes);
   }
 
