@@ -55,4 +55,4 @@ A restore leaves the cluster's own earlier numbers valid, so a period from befor
 
 **Cost.** Such a cluster's versions have about 13 digits. No code may loop over a range of versions: `CommitFence` and `CopyPins` did, and now ask `VersionLeaps`.
 
-**What is left.** ZooKeeper takes clients for a moment before a forced recovery is recorded, and a commit in that moment takes a lost number. Copies that nobody declares, such as all disks set back together or a `pg_dump`, cannot be noticed. With a ZooKeeper that runs elsewhere, its leader's clock dates the commits.
+**What is left.** Copies that nobody declares, such as all disks set back together or a `pg_dump`, cannot be noticed. With a ZooKeeper that runs elsewhere, its leader's clock dates the commits, but [a resolved time keeps its meaning](bugs/external-clock-changes-a-time.md).

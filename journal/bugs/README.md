@@ -32,6 +32,7 @@ A position in a log, a receipt or a remembered version means something only with
 
 - [append-past-a-truncation-doubles-a-row](append-past-a-truncation-doubles-a-row.md)
 - [bbox-skips-a-shape-across-the-antimeridian](bbox-skips-a-shape-across-the-antimeridian.md)
+- [commit-precedes-a-forced-recovery](commit-precedes-a-forced-recovery.md)
 - [commit-with-one-replica-left](commit-with-one-replica-left.md)
 - [copy-of-a-cluster-harms-the-original](copy-of-a-cluster-harms-the-original.md)
 - [copy-of-an-external-zookeeper](copy-of-an-external-zookeeper.md)
@@ -40,6 +41,7 @@ A position in a log, a receipt or a remembered version means something only with
 - [damaged-audit-spool-is-believed](damaged-audit-spool-is-believed.md)
 - [damaged-cache-stops-every-node](damaged-cache-stops-every-node.md)
 - [emptied-catalog-gives-an-internal-error](emptied-catalog-gives-an-internal-error.md)
+- [external-clock-changes-a-time](external-clock-changes-a-time.md)
 - [false-move-harms-the-original](false-move-harms-the-original.md)
 - [forced-recovery-across-an-upgrade](forced-recovery-across-an-upgrade.md)
 - [forced-recovery-deletes-a-lost-load](forced-recovery-deletes-a-lost-load.md)
@@ -101,6 +103,7 @@ A read that failed once condemned a file, one bad sector condemned a whole block
 - [two-bad-copies-cannot-mend](two-bad-copies-cannot-mend.md)
 - [two-bad-copies-cannot-vote](two-bad-copies-cannot-vote.md)
 - [worker-without-room-shows-as-up](worker-without-room-shows-as-up.md)
+- [zeros-end-the-catalogs-log](zeros-end-the-catalogs-log.md)
 
 ## Cleaning up did not know who still needed the data
 
@@ -237,6 +240,7 @@ A statement read rows, keys or a definition that no lock covered, or ran again w
 - [batches-take-away-row-locks](batches-take-away-row-locks.md)
 - [comment-fails-a-waiting-returning](comment-fails-a-waiting-returning.md)
 - [comment-removal-is-dropped](comment-removal-is-dropped.md)
+- [copy-of-the-past-lacks-a-load](copy-of-the-past-lacks-a-load.md)
 - [copy-reads-an-old-snapshot](copy-reads-an-old-snapshot.md)
 - [copy-swapped-by-rename-loses-a-load](copy-swapped-by-rename-loses-a-load.md)
 - [definitions-conflict-where-postgresql-waits](definitions-conflict-where-postgresql-waits.md)
@@ -260,6 +264,7 @@ A statement read rows, keys or a definition that no lock covered, or ran again w
 - [migration-misses-a-concurrent-load](migration-misses-a-concurrent-load.md)
 - [nearest-subquery-reads-later-rows-after-a-wait](nearest-subquery-reads-later-rows-after-a-wait.md)
 - [nested-exists-differs-after-a-wait](nested-exists-differs-after-a-wait.md)
+- [older-block-writes-into-a-swapped-schema](older-block-writes-into-a-swapped-schema.md)
 - [open-insert-takes-anothers-row](open-insert-takes-anothers-row.md)
 - [parallel-pg-restore-loses-keys-and-grants](parallel-pg-restore-loses-keys-and-grants.md)
 - [partial-copy-excuses-a-reload](partial-copy-excuses-a-reload.md)
@@ -465,6 +470,7 @@ Views, policies, defaults and grants were kept as text, and looked up again at e
 - [recursive-term-reads-a-table-for-a-cte](recursive-term-reads-a-table-for-a-cte.md)
 - [refresh-over-a-table-function](refresh-over-a-table-function.md)
 - [renamed-column-opens-a-policy](renamed-column-opens-a-policy.md)
+- [replaced-body-of-0.3-calls-a-new-built-in](replaced-body-of-0.3-calls-a-new-built-in.md)
 - [restore-binds-a-later-overload](restore-binds-a-later-overload.md)
 - [restored-policy-calls-a-strangers-function](restored-policy-calls-a-strangers-function.md)
 - [staging-name-erases-the-past](staging-name-erases-the-past.md)
@@ -909,6 +915,7 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [described-parameters-are-refused](described-parameters-are-refused.md)
 - [dump-loses-a-table-by-its-default](dump-loses-a-table-by-its-default.md)
 - [dump-puts-a-table-before-its-constant](dump-puts-a-table-before-its-constant.md)
+- [dumped-views-do-not-load](dumped-views-do-not-load.md)
 - [errors-name-no-constraint](errors-name-no-constraint.md)
 - [estimated-extent-is-null](estimated-extent-is-null.md)
 - [fetch-zero](fetch-zero.md)

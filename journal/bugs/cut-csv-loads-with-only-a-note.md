@@ -11,3 +11,5 @@
 **What stays.** A cut at a line's end, in a file of under 100 rows, or to a length that nearby rows have too, cannot be told from a whole file. The last two get the note.
 
 **Test.** `OddFilesTest.testCutInTheLastValueShowsBesideTheRowsBeforeIt` failed without the fix.
+
+**A cut inside a doubled quote.** An independent test cut a file between the two halves, so that the first closed the field, and the check was skipped. A closing quote now proves nothing if the column's earlier values hold quotes. `OddFilesTest.testCutBetweenTheHalvesOfADoubledQuoteIsRefused` failed without that.

@@ -21,5 +21,7 @@ A dependency in the catalog lost: tables could then depend on each other in circ
 
 `RestoredBindingsTest.testRestoredDefaultsAreBoundToAViewAndInACircle` and two tests of `RuleConstantsTest` failed without these.
 
-**Left.** A name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. `system.restore_table` of a version from before the upgrade brings the name back until a coordinator next starts.
+A default that also calls a sequence was passed over, for fear of taking the sequence's old name for a table's. But such a default holds its sequences by oid, so it is now bound too. `testStartOfACoordinatorBindsTheNamesOfAnEarlierRelease` failed without that.
+
+**Left.** A name of release 0.3 stays a name if two schemas could be meant, since that release did not store its author's search path. `system.restore_table` of a version from before the upgrade brings the name back until a coordinator next starts.
 A `DROP` that commits beside the making of such a rule leaves it a number that means no table.

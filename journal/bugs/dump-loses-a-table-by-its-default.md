@@ -12,4 +12,4 @@
 
 **Test.** `MovingDataTest.testDefaultsOfEveryFormGoIntoPostgis` moves seven forms, and compares the row that they make. It failed without the fix.
 
-**What is left.** Views that compare geometries without naming an operator's schema [still do not load](../open-bugs.md).
+Views that compare geometries without naming an operator's schema [were mended later](dumped-views-do-not-load.md).

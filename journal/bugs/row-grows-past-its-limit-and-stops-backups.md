@@ -13,6 +13,12 @@ Rows that workers write were held only to the writing worker's own heap. Their p
 And a scan sized its batches by the mean of a column, so a run of large values among small ones made one huge batch. A step of a scan now ends where its values pass 8 MiB.
 An independent test then stopped backups with 14 million one-letter elements of arrays, which counted as 28 MB and take 700 MB as objects. A value now counts as at least a third of its objects.
 
-**Cost.** An `UPDATE` that leaves a row over the limit fails with 54000, also if the row was that large before. A row that release 0.5 let grow still needs larger heaps for a backup. A write by the workers reads their heaps' sizes from the catalog once.
+**Cost.** A row that release 0.5 let grow still needs larger heaps for a backup. A write by the workers reads their heaps' sizes from the catalog once.
 
 **Test.** `RowSizeLimitTest.testValuesThatComeFromAStoredRowCount` failed without the fix. `TrueOutcomesTest.testShardThatRunsOutOfMemoryBesideOthersIsReadAgain` and `KeyLookupTest.testScanOfUnevenValuesHasNoHugeBatch` failed without theirs, and so did `RowSizeLimitTest.testArrayOfLettersIsMeasuredByItsObjects`. No test has nodes of different heaps.
+
+## Rows of release 0.5 could not be changed
+
+An independent test upgraded a multipoint of 12 MB and an array of 4 MB on heaps of 512 MiB. By the new measure they were over the limit, so no other column could be updated or dropped.
+A write now says which values it carries over, and the limit binds only a row that gets a new value of over 4 KiB. So a row can pass the limit by at most that much for each column. Counting carried values by the old measure lost, since eight updates could then add eight such arrays. Comparing with the old row lost, since the workers' writers do not have it.
+`RowSizeLimitTest.testRowOverTheLimitTakesOnlyShortNewValues` failed without the fix, and the independent test's case holds.

@@ -7,7 +7,7 @@
 **Cause.** Scans of the past and of changed rows have ids of their own. `TableGuards` looked for those in the present, found nothing, and so noted no copy.
 
 **Fix.** A copy of any state of a table counts as a copy of today's table, even if that has since been rewritten (`PastSnapshot.tableToday`).
-The guard begins at the copying statement, and not at the copied version. Otherwise nobody could undo a mistake by copying an old version and emptying the table.
+The guard begins [with the transaction](copy-of-the-past-lacks-a-load.md), and not at the copied version. Otherwise nobody could undo a mistake by copying an old version and emptying the table.
 
 **Cost.** Such a block now gets 40001 beside a feed, as one with a plain copy does.
 

@@ -12,6 +12,8 @@ All such columns are `bigint` and packed in whole 64-bit lanes, which need no bo
 
 **Cost.** A filter on a `bigint` column no longer skips a segment in which that column spans over 2^31; it tests the lanes. This was not measured.
 
-**Not mended.** An earlier release could also give such numbers narrow lanes: if a sorted run held nothing but numbers within 2^31 of both ends of `bigint`, or a merge met only numbers within 2^31 of the first plus 2^63. That was found by reading and not tried.
+**Narrow lanes.** An earlier release could also give such numbers narrow lanes, if a sorted run held nothing but numbers within 2^31 of both ends of `bigint`. Their bounds are in the wrong order, so they are recognised, and `WidenedLanes` shows them to filters as whole lanes. `NumberBoundsTest.testNarrowLanesThatWrapRoundAreReadAsWholeOnes` failed without that.
+
+**Beyond mending.** If such a release merged wrongly bounded numbers only with others within 2^31 of the first plus 2^63, it cut the values to fit the lanes. Their high bits are not in the file. That was found by reading.
 
 **Test.** `NumberBoundsTest` adds seeded random numbers, writes such a column, and reads a segment with false bounds. All three failed without the fix.

@@ -50,7 +50,12 @@ public record Table(
    * @param rules the table's {@link #bindingRules}
    */
   public record Definition(
-      long id, long schema, String schemaName, String name, List<Column> columns, List<TableRule> rules) {
+      long id,
+      long schema,
+      String schemaName,
+      String name,
+      List<Column> columns,
+      List<TableRule> rules) {
     public static Definition of(Table table, Namespace namespace) {
       return of(table, namespace.schemaOf(table).name());
     }

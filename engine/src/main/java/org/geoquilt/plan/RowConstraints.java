@@ -1,9 +1,9 @@
 package org.geoquilt.plan;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;
@@ -15,7 +15,11 @@ import org.geoquilt.expression.ir.Expr;
  * @param carried the positions of the values that each row has unchanged from its stored version
  */
 public record RowConstraints(
-    String table, List<Column> columns, Map<Integer, Expr> generated, List<Check> checks, Set<Integer> carried) {
+    String table,
+    List<Column> columns,
+    Map<Integer, Expr> generated,
+    List<Check> checks,
+    Set<Integer> carried) {
   /** Describes rows that are wholly new. */
   public RowConstraints(
       String table, List<Column> columns, Map<Integer, Expr> generated, List<Check> checks) {
@@ -25,7 +29,11 @@ public record RowConstraints(
   /** Returns the constraints for rows that have these values from their stored versions. */
   public RowConstraints carrying(Set<Integer> positions) {
     return new RowConstraints(
-        table, columns, generated, checks, Set.copyOf(Sets.difference(positions, generated.keySet())));
+        table,
+        columns,
+        generated,
+        checks,
+        Set.copyOf(Sets.difference(positions, generated.keySet())));
   }
 
   /** A CHECK constraint, as the condition under which a row fails it. */

@@ -1,6 +1,5 @@
 package org.geoquilt.join;
 
-import org.geoquilt.plan.NearestCount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.geoquilt.expression.Expressions.call;
 
@@ -40,6 +39,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.NearestCount;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -341,25 +341,38 @@ class RandomJoinsTest {
       Evaluator measure = ExpressionCompiler.compile(distance);
       Comparator<Object[]> nearer =
           Comparator.comparing(
-                  (Object[] pair) ->
-                      (Double) measure.evaluate(Batch.ofRows(both, List.<Object[]>of(pair))).get(0),
-                  Comparator.nullsLast(Comparator.naturalOrder()));
+              (Object[] pair) ->
+                  (Double) measure.evaluate(Batch.ofRows(both, List.<Object[]>of(pair))).get(0),
+              Comparator.nullsLast(Comparator.naturalOrder()));
       // No number is drawn for this, so that each seed keeps its tables and its other joins.
       boolean withTies = left.rows.size() % 3 == 0;
-      Comparator<Object[]> order = withTies ? nearer : nearer.thenComparing(pair -> (Long) pair[width]);
+      Comparator<Object[]> order =
+          withTies ? nearer : nearer.thenComparing(pair -> (Long) pair[width]);
       Join all = new Join(kind, left.plan, right.plan, condition);
       return new Known(
           PlanBuilder.project(
-              new NearestJoin(kind, left.plan, side, condition, distance, byId, new NearestCount(count, withTies)),
+              new NearestJoin(
+                  kind,
+                  left.plan,
+                  side,
+                  condition,
+                  distance,
+                  byId,
+                  new NearestCount(count, withTies)),
               PlanBuilder.columns(all)),
           left.rows.stream()
               .flatMap(
                   row ->
-                      first(nestedLoops(all, both, List.<Object[]>of(row), right.rows), order, count, withTies))
+                      first(
+                          nestedLoops(all, both, List.<Object[]>of(row), right.rows),
+                          order,
+                          count,
+                          withTies))
               .toList());
     }
 
-    private static Stream<Object[]> first(List<Object[]> pairs, Comparator<Object[]> order, int count, boolean withTies) {
+    private static Stream<Object[]> first(
+        List<Object[]> pairs, Comparator<Object[]> order, int count, boolean withTies) {
       List<Object[]> sorted = pairs.stream().sorted(order).toList();
       return withTies && sorted.size() > count
           ? sorted.stream().takeWhile(pair -> order.compare(pair, sorted.get(count - 1)) <= 0)

@@ -1,6 +1,5 @@
 package org.geoquilt.node;
 
-import java.util.function.LongPredicate;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -249,7 +249,11 @@ final class QuorumRejoin implements AutoCloseable {
                 node.options().certificates(),
                 this::mayFollow,
                 new TransactionClock.Dating(
-                    clock, clock::isSettled, session -> committers.test(session), CatalogEntries.HEAD, CommitTimes.BARRIER),
+                    clock,
+                    clock::isSettled,
+                    session -> committers.test(session),
+                    CatalogEntries.HEAD,
+                    CommitTimes.BARRIER),
                 this::noteFailure));
   }
 

@@ -1,14 +1,9 @@
 package org.geoquilt.node;
 
-import org.geoquilt.metadata.version.CatalogChange;
-import org.geoquilt.metadata.lease.Lease;
-import org.geoquilt.metadata.Catalog;
-import org.geoquilt.error.SqlException;
-import java.util.concurrent.atomic.AtomicLong;
-import static org.geoquilt.node.TestCluster.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.geoquilt.node.TestCluster.await;
 
 import com.google.common.hash.HashCode;
 import java.io.IOException;
@@ -20,7 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.KnownBug;
+import org.geoquilt.error.SqlException;
+import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.lease.Lease;
+import org.geoquilt.metadata.version.CatalogChange;
 import org.geoquilt.metadata.zookeeper.StoreOperation;
 import org.geoquilt.metadata.zookeeper.ZooKeeperStore;
 import org.junit.jupiter.api.Tag;

@@ -82,7 +82,9 @@ class TwoReadingsTest {
           assertThat(sql.run(query))
               .isEqualTo(
                   sql.run(search.formatted(join, "SELECT * FROM (" + rows + " LIMIT 999) a")));
-          assertThat(sql.run("EXPLAIN " + query).toString()).containsOnlyOnce("for the nearest").contains("for the nearest 3 with ties");
+          assertThat(sql.run("EXPLAIN " + query).toString())
+              .containsOnlyOnce("for the nearest")
+              .contains("for the nearest 3 with ties");
         }
       }
     }

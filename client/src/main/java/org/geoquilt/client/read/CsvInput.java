@@ -128,7 +128,11 @@ final class CsvInput {
 
   /** A closing quote may be the first half of a doubled one, if the column's values have quotes. */
   private void requireUsualEnd(
-      InputRow row, String last, boolean isClosed, Deque<CsvSplitter.Piece> latest, Queue<String> ends) {
+      InputRow row,
+      String last,
+      boolean isClosed,
+      Deque<CsvSplitter.Piece> latest,
+      Queue<String> ends) {
     List<String> earlier = new ArrayList<>();
     for (CsvSplitter.Piece piece : latest) {
       parse(

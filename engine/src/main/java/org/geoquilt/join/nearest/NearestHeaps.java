@@ -2,14 +2,14 @@ package org.geoquilt.join.nearest;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import org.geoquilt.data.order.ValueOrder;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.Batch;
@@ -74,7 +74,9 @@ final class NearestHeaps {
         continue;
       }
       Object[] key = values(keys.columns(), pair);
-      if (withTies || heap.size() < count || order.compare(new Entry(key, null), heap.element()) < 0) {
+      if (withTies
+          || heap.size() < count
+          || order.compare(new Entry(key, null), heap.element()) < 0) {
         Entry entry = new Entry(key, values(neighbours, pair));
         heap.add(entry);
         account(entry, 1);
@@ -144,6 +146,9 @@ final class NearestHeaps {
 
   /** A row's neighbours, the nearest first. */
   List<Object[]> of(int row) {
-    return Stream.concat(heaps.get(row).stream(), ties.get(row).stream()).sorted(order).map(Entry::neighbour).toList();
+    return Stream.concat(heaps.get(row).stream(), ties.get(row).stream())
+        .sorted(order)
+        .map(Entry::neighbour)
+        .toList();
   }
 }

@@ -115,7 +115,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
       if (whole == null) {
         return null;
       }
-      long entries = LongMath.saturatedAdd(plan.count().rows(), plan.count().withTies() ? ROOM_FOR_TIES : 0);
+      long entries =
+          LongMath.saturatedAdd(plan.count().rows(), plan.count().withTies() ? ROOM_FOR_TIES : 0);
       int rows = Math.clamp(MOST_ENTRIES / entries, 1, Integer.MAX_VALUE);
       slices = BatchSource.inSlices(whole.size(), rows, whole::slice);
       batch = slices.next();
@@ -167,7 +168,8 @@ public final class NearestJoinOperator extends ConcatenatedSource {
 
     /** Returns whether it turned to the keys, and so has joined the waiting rows too. */
     private boolean searchFartherAndFarther(int[] rows, int[] waiting) {
-      long most = Math.max(plan.count().rows(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
+      long most =
+          Math.max(plan.count().rows(), plan.bounded() ? MOST_WANTED_IF_BOUNDED : MOST_WANTED);
       long wanted = order.ofPair == null ? plan.count().rows() : plan.count().rows() + 1;
       int[] pending = rows;
       for (; pending.length > 0 && wanted <= most + 1; wanted *= 4) {

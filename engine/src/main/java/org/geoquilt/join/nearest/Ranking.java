@@ -267,7 +267,8 @@ final class Ranking {
           }
           if (next - first >= order.plan.count().rows()) {
             int end = first + (int) order.plan.count().rows();
-            while (end < next && isKeptTie(firstPairs[passing[end - 1]], firstPairs[passing[end]])) {
+            while (end < next
+                && isKeptTie(firstPairs[passing[end - 1]], firstPairs[passing[end]])) {
               end++;
             }
             kept.addElements(kept.size(), passing, first, end - first);

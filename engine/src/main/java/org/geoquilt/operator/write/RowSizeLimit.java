@@ -1,11 +1,10 @@
 package org.geoquilt.operator.write;
 
-import org.geoquilt.plan.RowConstraints;
-import java.util.Optional;
-import java.util.ArrayList;
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -19,6 +18,7 @@ import org.geoquilt.data.vector.PointColumn;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.plan.RowConstraints;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -69,7 +69,9 @@ final class RowSizeLimit {
     }
     columns.addAll(assigned);
     if (!assigned.isEmpty()) {
-      constraints.carried().forEach(position -> measurable(rows.column(position)).ifPresent(columns::add));
+      constraints
+          .carried()
+          .forEach(position -> measurable(rows.column(position)).ifPresent(columns::add));
     }
     long longest = 0;
     for (int row = 0; row < rows.size() && !columns.isEmpty(); row++) {
@@ -94,7 +96,9 @@ final class RowSizeLimit {
   private static Optional<Vector> measurable(Vector column) {
     return Optional.of(column)
         .filter(values -> PointColumn.of(values) == null)
-        .map(values -> values instanceof DictionaryVector(ObjectVector _, _) ? values : values.flat())
+        .map(
+            values ->
+                values instanceof DictionaryVector(ObjectVector _, _) ? values : values.flat())
         .filter(values -> !(values instanceof LongVector || values instanceof DoubleVector));
   }
 

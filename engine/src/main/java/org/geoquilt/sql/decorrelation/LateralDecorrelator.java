@@ -1,6 +1,5 @@
 package org.geoquilt.sql.decorrelation;
 
-import org.geoquilt.plan.NearestCount;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.KeyedPlan;
 import org.geoquilt.plan.Limit;
+import org.geoquilt.plan.NearestCount;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
@@ -223,7 +223,12 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
 
   private Optional<JoinedSubquery> nearest(Limit limit, boolean withTies) {
     return candidatesOfNearest(limit)
-        .map(flat -> nearest(flat, ((Sort) limit.input()).keys(), new NearestCount(limit.count(), withTies)));
+        .map(
+            flat ->
+                nearest(
+                    flat,
+                    ((Sort) limit.input()).keys(),
+                    new NearestCount(limit.count(), withTies)));
   }
 
   private JoinedSubquery nearest(FlattenedSubquery flat, List<SortKey> order, NearestCount count) {
@@ -259,7 +264,8 @@ public record LateralDecorrelator(JoinKind kind, Plan outer, Correlation correla
     long last = LongMath.saturatedAdd(limit.offset(), limit.count());
     LateralDecorrelator each = new LateralDecorrelator(kind, keyed.plan(), correlation);
     JoinedSubquery all =
-        each.nearest(new Limit(limit.input(), 0, last), false).orElseGet(() -> each.attach(limit.input()));
+        each.nearest(new Limit(limit.input(), 0, last), false)
+            .orElseGet(() -> each.attach(limit.input()));
     List<SortKey> order = PlanBuilder.shiftOrder(keys, PlanBuilder.width(all.plan()));
     Plan numbered =
         PlanBuilder.numbered(PlanBuilder.append(all.plan(), all.columns()), keyed.key(), order);

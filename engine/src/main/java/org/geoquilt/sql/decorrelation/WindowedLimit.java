@@ -1,6 +1,5 @@
 package org.geoquilt.sql.decorrelation;
 
-import org.geoquilt.plan.WindowCall;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,19 +9,16 @@ import java.util.stream.IntStream;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.expression.Expressions;
 import org.geoquilt.expression.ir.Expr;
-import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Determinism;
 import org.geoquilt.plan.Filter;
-import org.geoquilt.plan.Join;
-import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Limit;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
-import org.geoquilt.plan.Union;
 import org.geoquilt.plan.Window;
+import org.geoquilt.plan.WindowCall;
 
 /**
  * A top-N pushed below a window that only ranks its rows in the same order. A row's rank depends on
@@ -79,9 +75,7 @@ record WindowedLimit(Limit first, Plan plan) {
     Plan all = new Project(below.input, keyed);
     Limit first = new Limit(new Sort(all, order, count), 0, count);
     Plan rows =
-        new Project(
-            needsTies ? withTies(first) : first,
-            PlanBuilder.columns(window.input()));
+        new Project(needsTies ? withTies(first) : first, PlanBuilder.columns(window.input()));
     Plan ranked = new Project(window.mapInputs(_ -> rows), above.columns);
     Plan kept =
         limit.offset() == 0 && !needsTies

@@ -1,14 +1,14 @@
 package org.geoquilt.sql.planner;
 
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -173,7 +173,9 @@ public record PortableText(NameEnvironment session) {
       } else if (operators.contains(at) && !query.get(at - 1).is(".")) {
         qualified.addAll(Lexer.tokens("OPERATOR(" + PREFIX + token.text() + ")"));
         continue;
-      } else if (tables.contains(at) || functions.contains(at) || isOfExtension(query, at, isCall.test(at))) {
+      } else if (tables.contains(at)
+          || functions.contains(at)
+          || isOfExtension(query, at, isCall.test(at))) {
         qualified.addAll(Lexer.tokens(PREFIX));
       }
       qualified.add(token);

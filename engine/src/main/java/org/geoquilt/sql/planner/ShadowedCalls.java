@@ -112,14 +112,17 @@ public final class ShadowedCalls {
     return !isShadowed(added) || namespace.relation(added.oid()).isPresent()
         ? List.of()
         : namespace.functions().stream()
-            .filter(each -> !sparing(each, added, namespace).equals(FunctionText.current(each, namespace)))
+            .filter(
+                each ->
+                    !sparing(each, added, namespace).equals(FunctionText.current(each, namespace)))
             .toList();
   }
 
   /** Returns a function whose calls go on meaning the built-in one, once the other is added. */
   public static UserFunction sparing(UserFunction caller, UserFunction added, Namespace namespace) {
     return FunctionText.mapBody(
-        FunctionText.current(caller, namespace), body -> withSchema("pg_catalog", body, List.of(added)));
+        FunctionText.current(caller, namespace),
+        body -> withSchema("pg_catalog", body, List.of(added)));
   }
 
   private static boolean isShadowed(UserFunction function) {

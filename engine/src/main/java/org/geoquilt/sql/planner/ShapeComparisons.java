@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.data.format.Quoting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
+import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
@@ -123,8 +123,7 @@ final class ShapeComparisons {
   }
 
   private Optional<List<Token>> respell(
-      Function<Span, String> probeOf,
-      Function<List<Token>, Optional<Map<String, Type>>> describe) {
+      Function<Span, String> probeOf, Function<List<Token>, Optional<Map<String, Type>>> describe) {
     Edits probed = new Edits();
     for (Comparison comparison : comparisons) {
       for (Span operand : comparison.operands) {
@@ -165,7 +164,8 @@ final class ShapeComparisons {
     Token operator = query.get(at);
     if (operator.is("not") || operator.is("<>")) {
       edits.replace(at, "OPERATOR(public.=)");
-      edits.replace(at + 1, query.get(at + 1).is("in") || query.get(at + 1).is("all") ? "ANY" : "ALL");
+      edits.replace(
+          at + 1, query.get(at + 1).is("in") || query.get(at + 1).is("all") ? "ANY" : "ALL");
       edits.wrap(comparison.whole, "(NOT (", "))");
     } else if (operator.is("in")) {
       edits.replace(at, "OPERATOR(public.=) ANY");

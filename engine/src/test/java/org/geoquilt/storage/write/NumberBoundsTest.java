@@ -104,8 +104,7 @@ class NumberBoundsTest {
     PackedColumn.Lanes lanes = segment.packed(0).values();
     long[] values = new long[ROWS];
     lanes.copy(0, ROWS, values, 0);
-    assertThat(values)
-        .containsExactlyInAnyOrder(expected);
+    assertThat(values).containsExactlyInAnyOrder(expected);
     assertThat(Arrays.stream(values))
         .allMatch(value -> lanes.least() <= value && value <= lanes.greatest());
   }

@@ -59,8 +59,9 @@ final class DiskShortage {
 
   /**
    * On a disk that takes no write at all, dropping even a small table must free its room. That does
-   * not hold while more is there only for a while, since any user can make temporary tables. A quota
-   * is met without warning, perhaps by rows that had to give way, so history keeps its reserve there.
+   * not hold while more is there only for a while, since any user can make temporary tables. A
+   * quota is met without warning, perhaps by rows that had to give way, so history keeps its
+   * reserve there.
    */
   private static boolean wouldGain(DiskSurvey.Use node, Map<String, DiskSurvey.Use> all) {
     long history = historyOn(node, all);

@@ -1,18 +1,17 @@
 package org.geoquilt.cluster.controller;
 
 import com.github.benmanes.caffeine.cache.Ticker;
-import org.geoquilt.metadata.member.Member;
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
 import org.geoquilt.metadata.Catalog;
+import org.geoquilt.metadata.member.Member;
 import org.geoquilt.rpc.EmptyMessage;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcMethod;
@@ -52,7 +51,8 @@ public final class HistoryReserve {
   /** Asks the workers, and shows the quotas that they have met as their disks' sizes. */
   private Map<String, DiskSurvey.Use> survey(RpcMethod.Unary<EmptyMessage, DiskSurvey.Use> method) {
     Map<String, DiskSurvey.Use> uses =
-        client.callAll(Set.copyOf(catalog.members().workersUp()), method, new EmptyMessage(), ANSWER_LIMIT);
+        client.callAll(
+            Set.copyOf(catalog.members().workersUp()), method, new EmptyMessage(), ANSWER_LIMIT);
     if (uses.values().stream().anyMatch(DiskSurvey.Use::hasMetAQuota)) {
       Set<String> gateways =
           catalog.members().all().stream()
@@ -127,6 +127,7 @@ public final class HistoryReserve {
   static boolean isWithinReserve(Map<String, DiskSurvey.Use> uses) {
     return uses.values().stream()
         .filter(use -> isTight(use) && DiskShortage.historyOn(use, uses) > 0)
-        .anyMatch(use -> DiskShortage.historyOn(use, uses) <= DiskShortage.RESERVE * use.wantedBytes());
+        .anyMatch(
+            use -> DiskShortage.historyOn(use, uses) <= DiskShortage.RESERVE * use.wantedBytes());
   }
 }

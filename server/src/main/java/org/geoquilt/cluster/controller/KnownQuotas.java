@@ -28,7 +28,9 @@ final class KnownQuotas {
             .build();
   }
 
-  /** Takes the uses of all nodes, since a gateway's scratch files may have filled a shared quota. */
+  /**
+   * Takes the uses of all nodes, since a gateway's scratch files may have filled a shared quota.
+   */
   void learn(Map<String, DiskSurvey.Use> all) {
     for (DiskSurvey.Use use : all.values()) {
       if (use.hasMetAQuota()) {

@@ -11,8 +11,8 @@ import org.geoquilt.metadata.proto.CatalogProto;
  * Its times go back with its leader's clock, so a commit can get a time that has been closed.
  *
  * <p>The latest resolved time is therefore noted with its version, as a promise that no time up to
- * it means a later version. An answer that breaks a promise is refused. A promise replaces the earlier
- * ones, but for those that a commit's time has broken.
+ * it means a later version. An answer that breaks a promise is refused. A promise replaces the
+ * earlier ones, but for those that a commit's time has broken.
  */
 record ResolvedTimes(CatalogEntries entries, TimePages pages) {
   private static final String PATH = CatalogEntries.path(CatalogEntries.NOTES, "resolved-times");

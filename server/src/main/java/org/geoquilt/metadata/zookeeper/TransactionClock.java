@@ -1,12 +1,12 @@
 package org.geoquilt.metadata.zookeeper;
 
-import java.util.function.LongPredicate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -31,7 +31,11 @@ public final class TransactionClock {
    * @param barrier the entry that is replaced to close a time
    */
   public record Dating(
-      InstantSource clock, BooleanSupplier isSettled, LongPredicate mayCommit, String head, String barrier) {
+      InstantSource clock,
+      BooleanSupplier isSettled,
+      LongPredicate mayCommit,
+      String head,
+      String barrier) {
     static final Dating LOCAL = new Dating(InstantSource.system(), () -> true, _ -> true, "/", "/");
   }
 

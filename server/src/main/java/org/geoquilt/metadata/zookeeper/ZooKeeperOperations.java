@@ -20,11 +20,7 @@ final class ZooKeeperOperations {
 
   static Entry entryOf(byte[] data, Stat stat) {
     return new Entry(
-        data,
-        stat.getVersion(),
-        stat.getEphemeralOwner(),
-        stat.getCtime(),
-        stat.getMtime());
+        data, stat.getVersion(), stat.getEphemeralOwner(), stat.getCtime(), stat.getMtime());
   }
 
   /** Returns what some reads found, with nothing for an entry that does not exist. */

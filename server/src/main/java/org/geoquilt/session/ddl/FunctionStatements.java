@@ -1,8 +1,8 @@
 package org.geoquilt.session.ddl;
 
-import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.geoquilt.catalog.AccessControlList;
@@ -61,13 +61,21 @@ record FunctionStatements(StatementContext context) {
     }
     store(function, create.restored(), load);
     // A backup lists a replaced function before one that only its later body calls.
-    restoredCallers.forEach(caller -> store(caller.withDefinition(caller.definition(), List.of()), true, load));
+    restoredCallers.forEach(
+        caller -> store(caller.withDefinition(caller.definition(), List.of()), true, load));
     requireWorkingUsers(function);
     return new StatementResult.Done(COMMAND);
   }
 
   private boolean isCommitted(UserFunction function) {
-    return context.transaction().pin().orElseThrow().snapshot().namespace().relation(function.oid()).isPresent();
+    return context
+        .transaction()
+        .pin()
+        .orElseThrow()
+        .snapshot()
+        .namespace()
+        .relation(function.oid())
+        .isPresent();
   }
 
   private boolean isValid(UserFunction function) {
@@ -86,9 +94,7 @@ record FunctionStatements(StatementContext context) {
     load.ddl().put(function);
     try {
       UserFunction meant =
-          isRestored
-              ? ShadowedCalls.restored(function, context.snapshot().namespace())
-              : function;
+          isRestored ? ShadowedCalls.restored(function, context.snapshot().namespace()) : function;
       FunctionCheck.requireValid(meant, context);
       load.ddl().put(FunctionText.bind(meant, context));
     } catch (SqlException invalid) {

@@ -1,10 +1,10 @@
 package org.geoquilt.session.dml;
 
-import java.util.Optional;
-import java.util.Set;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.data.type.Column;
 import org.geoquilt.expression.ir.Expr;

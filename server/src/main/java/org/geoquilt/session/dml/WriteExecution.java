@@ -1,7 +1,5 @@
 package org.geoquilt.session.dml;
 
-import org.geoquilt.operator.write.ConstraintChecker;
-import org.geoquilt.plan.RowConstraints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -31,6 +29,7 @@ import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.error.SqlState;
+import org.geoquilt.operator.write.ConstraintChecker;
 import org.geoquilt.operator.write.WriteReceipt;
 import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.optimizer.cost.CardinalityEstimator;
@@ -41,6 +40,7 @@ import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.plan.Project;
 import org.geoquilt.plan.Rank;
+import org.geoquilt.plan.RowConstraints;
 import org.geoquilt.plan.RowIds;
 import org.geoquilt.plan.Sort;
 import org.geoquilt.plan.SortKey;
@@ -108,7 +108,10 @@ final class WriteExecution {
     this.load = load;
     this.changes = changes;
     this.checkpoint = checkpoint;
-    constraints = changes.adds() ? new RowRules(changes.table(), context).constraints().carrying(changes.carried()) : null;
+    constraints =
+        changes.adds()
+            ? new RowRules(changes.table(), context).constraints().carrying(changes.carried())
+            : null;
     numbering =
         new ColumnNumbering(context, load, changes.table(), changes.numbered(), changes::assigns);
     policies =

@@ -33,15 +33,16 @@ public final class TableGuards {
 
   /**
    * Says that the statement at hand stores what it reads of this table, or of its past, in another.
-   * A copy of the past may lack what was written before the transaction, as an undo does on purpose,
-   * but nothing that others have written during it.
+   * A copy of the past may lack what was written before the transaction, as an undo does on
+   * purpose, but nothing that others have written during it.
    */
   public void noteCopyOf(Table state) {
     long seen = Math.max(firstVersion, state.log().version());
     PastSnapshot.tableToday(state.id(), snapshots.current())
         .ifPresent(
             today ->
-                copied.noteCopy(today, PastSnapshot.isPast(state.id()) && today.log().version() > seen));
+                copied.noteCopy(
+                    today, PastSnapshot.isPast(state.id()) && today.log().version() > seen));
   }
 
   public boolean hasCopied(Table table) {

@@ -1,10 +1,9 @@
 package org.geoquilt.session.statement;
 
-import org.geoquilt.session.state.Transaction;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +35,7 @@ import org.geoquilt.session.access.RequiredRoles;
 import org.geoquilt.session.state.AsOf;
 import org.geoquilt.session.state.Setting;
 import org.geoquilt.session.state.Settings;
+import org.geoquilt.session.state.Transaction;
 import org.geoquilt.sql.planner.TableVersions;
 import org.geoquilt.sql.statement.Statement;
 import org.geoquilt.sql.tree.TableName;
@@ -160,7 +160,8 @@ public final class TimeTravel implements TableVersions {
   private Snapshot withOwnChangesRecorded(Snapshot own) {
     // A pin of its own would cost two writes to the catalog.
     try (SnapshotPin base =
-        transaction.pin()
+        transaction
+            .pin()
             .filter(held -> held.snapshot().version() == own.version())
             .map(SnapshotPin::share)
             .or(() -> catalog.pin(own.version()))

@@ -1,7 +1,5 @@
 package org.geoquilt.cluster.controller;
 
-import java.util.function.LongPredicate;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -318,10 +318,12 @@ class DecisionsTest {
     quotas.learn(
         Map.of(
             "a", new DiskSurvey.Use("home", 0, ample, 0, 0, 500, 1000, true, false),
-            "gateway", new DiskSurvey.Use("home", 0, ample, 0, 0, 0, gatewaysScratch, false, false)));
+            "gateway",
+                new DiskSurvey.Use("home", 0, ample, 0, 0, 0, gatewaysScratch, false, false)));
     LongPredicate isTightAt =
         lasting -> {
-          DiskSurvey.Use use = new DiskSurvey.Use("home", 0, ample, 0, 0, lasting, lasting, false, false);
+          DiskSurvey.Use use =
+              new DiskSurvey.Use("home", 0, ample, 0, 0, lasting, lasting, false, false);
           return HistoryReserve.isTight(quotas.shownIn(Map.of("a", use)).get("a"));
         };
 
@@ -333,7 +335,13 @@ class DecisionsTest {
 
   /** The workers share one quota, which only the gateway's scratch files may have filled. */
   @ParameterizedTest
-  @CsvSource({"1000, 0, 500, false", "0, 1000, 500, false", "0, 0, 51, true", "0, 0, 50, false", "0, 0, 0, false"})
+  @CsvSource({
+    "1000, 0, 500, false",
+    "0, 1000, 500, false",
+    "0, 0, 51, true",
+    "0, 0, 50, false",
+    "0, 0, 0, false"
+  })
   void testHistoryGivesWayUnderAQuotaOnlyIfLastingRowsFilledIt(
       long workersScratch, long gatewaysScratch, long history, boolean givesWay) {
     long ample = 1L << 40;

@@ -40,7 +40,11 @@ class RandomTimesTest {
   private final TransactionClock clock =
       new TransactionClock(
           new TransactionClock.Dating(
-              () -> now.plus(error), () -> true, _ -> true, CatalogEntries.HEAD, CommitTimes.BARRIER),
+              () -> now.plus(error),
+              () -> true,
+              _ -> true,
+              CatalogEntries.HEAD,
+              CommitTimes.BARRIER),
           () -> headMicros,
           0);
   private final MemoryStore store = new MemoryStore(Map.of(), this::tick);

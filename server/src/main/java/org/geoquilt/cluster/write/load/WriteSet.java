@@ -1,6 +1,5 @@
 package org.geoquilt.cluster.write.load;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.geoquilt.catalog.CatalogObject;
 import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;

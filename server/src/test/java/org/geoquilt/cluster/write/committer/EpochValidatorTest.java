@@ -1,10 +1,10 @@
 package org.geoquilt.cluster.write.committer;
 
-import org.geoquilt.catalog.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import org.geoquilt.catalog.Namespace;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Snapshot;
 import org.geoquilt.catalog.Table;
@@ -35,7 +35,11 @@ class EpochValidatorTest {
   private static SmallLoad.Edit deletion(Table seen, long row) {
     Batch ids = Batch.ofRows(List.of(Type.BIGINT), List.<Object[]>of(new Object[] {row}));
     return new SmallLoad.Edit(
-        Table.Definition.of(seen, Namespace.EMPTY), List.of(), List.of(ids), seen.deletions(), Optional.empty());
+        Table.Definition.of(seen, Namespace.EMPTY),
+        List.of(),
+        List.of(ids),
+        seen.deletions(),
+        Optional.empty());
   }
 
   @Test
