@@ -132,7 +132,8 @@ public final class VersionWriter {
         && before.identity().equals(after.identity())
         && before.rules().equals(after.rules())
         && before.columnIds().equals(after.columnIds())
-        && Table.Definition.of(before).equals(Table.Definition.of(after));
+        && before.id() == after.id()
+        && after.acceptsRowsAs(before);
   }
 
   /** Makes the pending parts of each table a change of the new version. */
