@@ -27,7 +27,7 @@ import org.geoquilt.tiling.sampling.Sample;
  * tiles by {@link EquitableSplit}, deals out the {@link DenseAreas}, improves that by {@link
  * GainLoss}, and cuts each region into shards. The amended choice keeps the present shards, and
  * moves as few whole ones as it can, by the same gain and loss. It is taken unless it is much worse
- * than the fresh one.
+ * than the fresh one. A large cluster first tries to replace only the replicas that are gone.
  *
  * <p>The weights that all this goes by are a guess from the rows. Once queries have shown where the
  * work really lies, {@link #follow} moves shards by that.
@@ -137,6 +137,15 @@ public final class Placement {
     if (stored.weight() <= incoming.weight() / 4 || !hasShards(current)) {
       return fresh.layout;
     }
+    if (groups.size() >= DenseAreas.LEAST_REGIONS && placement.hasRegionForEachGroup()) {
+      Layout inPlace = TileSplitter.cutInPlace(current, all, hosts.size(), minTiles);
+      Placement repair = new Placement(current, groups, inPlace, stored, all);
+      Candidate least = repair.amended(repair::dealOrphans, Double.POSITIVE_INFINITY);
+      if (repair.better(least, fresh).equals(least)
+          && LayoutDrift.of(least.layout, all, hosts, minTiles) != LayoutDrift.PLACEMENT) {
+        return least.layout;
+      }
+    }
     return placement.better(placement.amended(placement::moveWhole, MOST_LOAD_BY_SHARDS), fresh)
         .layout;
   }
@@ -212,6 +221,15 @@ public final class Placement {
   /** Whether every tile is in a shard. Releases up to 0.2 had none. */
   static boolean hasShards(Layout layout) {
     return layout.shards().stream().noneMatch(shard -> shard.id() == Shard.NONE);
+  }
+
+  private boolean hasRegionForEachGroup() {
+    return current.replicaSets().stream()
+            .map(set -> groups.holding(set.replicas()))
+            .filter(group -> group != MirrorGroups.NONE)
+            .distinct()
+            .count()
+        == groups.size();
   }
 
   private Candidate better(Candidate amended, Candidate fresh) {
@@ -298,12 +316,28 @@ public final class Placement {
     return candidate(shards, regions.all.assignment(), holders(shards), regions.greatestLoad());
   }
 
-  private Regions moveWhole(List<int[]> shards) {
-    List<List<String>> holders = holders(shards);
+  /** Returns the graph of some shards, weighed by the work that spares leave to their mirrors. */
+  private AffinityGraph ofMirrors(List<int[]> shards) {
     double[] weights = shards.stream().mapToDouble(graph::weight).toArray();
-    AffinityGraph coarse =
-        graph.coarsened(shards).withWeights(groups.workOfMirrors(holders, weights));
-    int[] before = holders.stream().mapToInt(groups::holding).toArray();
+    return graph.coarsened(shards).withWeights(groups.workOfMirrors(holders(shards), weights));
+  }
+
+  /**
+   * Replaces only the replicas that are gone. A group that gives keys away must export them and
+   * then derive its rims and totals anew, which holds up every wide query. A large cluster has
+   * enough regions to take a shard each. See journal/thin-repairs.md.
+   */
+  private Regions dealOrphans(List<int[]> shards) {
+    AffinityGraph coarse = ofMirrors(shards);
+    int[] before = holders(shards).stream().mapToInt(groups::holding).toArray();
+    int[] dealt = RegionChanges.dealOrphans(coarse, before, groups.size());
+    return new Regions(new GainLoss(coarse, copyCosts(shards), groups, dealt));
+  }
+
+  private Regions moveWhole(List<int[]> shards) {
+    double[] weights = shards.stream().mapToDouble(graph::weight).toArray();
+    AffinityGraph coarse = ofMirrors(shards);
+    int[] before = holders(shards).stream().mapToInt(groups::holding).toArray();
     BitSet dense = denseAreas.among(shards);
     int[] changed = RegionChanges.apply(coarse, before, groups.size(), dense);
     GainLoss regions = new GainLoss(coarse, copyCosts(shards), groups, changed);

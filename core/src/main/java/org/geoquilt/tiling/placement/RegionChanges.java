@@ -26,6 +26,9 @@ final class RegionChanges {
   /** Among the places for a new region, its inner ties count this many times the load it evens. */
   private static final double TIE_PRICE = 3;
 
+  /** A neighbour is dealt a shard before a region that is lighter by less than this part. */
+  private static final double NEIGHBOURS_LEAD = 0.03;
+
   private record Carving(IntList shards, double gain) {}
 
   private final AffinityGraph graph;
@@ -64,6 +67,27 @@ final class RegionChanges {
     changes.adoptOrphans();
     IntStream.range(0, regions).filter(region -> !existing.get(region)).forEach(changes::carve);
     return changes.regionOf;
+  }
+
+  /**
+   * Returns the region of each shard, where only those of dissolved regions move. The heaviest goes
+   * first, and each goes to the lightest region, be it next door or not.
+   */
+  static int[] dealOrphans(AffinityGraph graph, int[] before, int regions) {
+    RegionChanges changes = new RegionChanges(graph, before, regions, new BitSet());
+    IntStream.range(0, before.length)
+        .filter(shard -> before[shard] == MirrorGroups.NONE)
+        .boxed()
+        .sorted(Comparator.comparingDouble(shard -> -changes.load(shard)))
+        .forEach(shard -> changes.assign(shard, changes.lightestFor(shard)));
+    return changes.regionOf;
+  }
+
+  private int lightestFor(int shard) {
+    return IntStream.range(0, loads.length)
+        .boxed()
+        .min(Comparator.comparingDouble(at -> loads[at] - NEIGHBOURS_LEAD * ties(shard, at)))
+        .orElseThrow();
   }
 
   private void adoptOrphans() {
