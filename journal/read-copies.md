@@ -7,7 +7,7 @@
 
 | step | where | rule |
 |---|---|---|
-| Noticing | `ReadCopyDemand` | Mirrors are hot above 1.2 times the mean utilisation, and above 0.35. They get readers after 8 s of that, or after two reports at saturation. Only they and the readers trace their tasks. |
+| Noticing | `ReadCopyDemand` | Mirrors are hot above 1.2 times the mean utilisation, and above 0.25. They get readers after 8 s of that, or after two reports at saturation. Only they and the readers trace their tasks. |
 | Planning | `ReadCopyPlanner` | The part to lend follows from the utilisations. The traces choose the run of tiles that has that work in the fewest rows, at most a third of a region. Two to four readers come from the idlest groups, and none takes over half a region in all. |
 | Copying | `ReadCopyKeeper` | Each reader fetches and warms up in the background, as a move's taker does, and enters the layout only then. Nothing waits for it. |
 | Following loads | `Layout.rangesByWorker` | It includes the readers, so loads, checkpoints, repair and garbage collection reach them with no further code. Quorums go by `Tile.replicas` alone. |

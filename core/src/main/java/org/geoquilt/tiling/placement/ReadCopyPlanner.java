@@ -33,7 +33,7 @@ public final class ReadCopyPlanner {
   private static final double HOT_LOAD = 1.2;
 
   /** Below this utilisation tasks hardly wait, however uneven the work is. */
-  private static final double LEAST_HOT_UTILISATION = 0.35;
+  private static final double LEAST_HOT_UTILISATION = 0.25;
 
   /** A plan brings givers down to this multiple of the mean, and takers no higher. */
   private static final double EVEN_LOAD = 1.05;
@@ -51,6 +51,11 @@ public final class ReadCopyPlanner {
   private static final double MOST_ROWS_OF_COPY = 1.0 / 3;
 
   static final double MOST_ROWS_OF_READER = 0.5;
+
+  /**
+   * A smaller set is a few shards on a spare, whose heat comes from the other sets that it is in.
+   */
+  private static final double LEAST_ROWS_OF_GIVER = 0.2;
 
   private static final int MOST_COPIES_OF_REGION = 4;
 
@@ -146,6 +151,7 @@ public final class ReadCopyPlanner {
         layout.replicaSets().stream()
             .filter(set -> givers.contains(set.replicas()))
             .filter(set -> utilisation(set.replicas()) > hotLimit())
+            .filter(set -> rowsAt(set.keys()) >= LEAST_ROWS_OF_GIVER * rowsOfRegion)
             .sorted(Comparator.comparingDouble(set -> -utilisation(set.replicas())))
             .toList();
     hottestFirst.forEach(set -> set.replicas().forEach(free::remove));

@@ -10,6 +10,7 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReplicaSet;
 import org.geoquilt.tiling.Tile;
+import org.geoquilt.tiling.placement.Placement;
 import org.geoquilt.tiling.routing.ReplicaSelector.Division;
 import org.geoquilt.tiling.routing.ReplicaSelector.Terms;
 
@@ -35,6 +36,13 @@ final class MirrorAssignment {
   /** Some of a task's delay grows with its size, as when it waits for other workers. */
   private static final double PART_OF_DELAY = 0.5;
 
+  /** A mirror with more than its part of the recent work counts as slower, by this power. */
+  private static final double POWER_OF_EXCESS = 4;
+
+  /** It never counts as slower than this, so a mirror that is really slow still gets little. */
+  private static final double MOST_PRICE_OF_EXCESS = 2.5;
+
+  private static final int MOST_SETS_OF_A_PAIR = 5;
   private static final int STEPS_OF_A_SET = 6;
   private static final int FITTING_ROUNDS = 8;
 
@@ -186,6 +194,7 @@ final class MirrorAssignment {
   }
 
   private void spread() {
+    joinSetsOfOnePair();
     double soonest = soonestEnd();
     List<Work> toCut = new ArrayList<>();
     for (Work each : work) {
@@ -198,6 +207,44 @@ final class MirrorAssignment {
     }
     fitAppetites(toCut);
     toCut.forEach(this::cut);
+  }
+
+  /**
+   * Two mirrors that have lost their third share a dozen small sets, each with another stand-in.
+   * Under load all but a few of those are read as one. Otherwise each would be a task of its own,
+   * or the pair would be asked for thousands of different unions, and could keep totals for none.
+   */
+  private void joinSetsOfOnePair() {
+    Map<List<Mirror>, List<Work>> byPair = new LinkedHashMap<>();
+    for (Work each : work) {
+      if (each.size < 1 && each.mirrors.size() == Placement.REPLICAS && isUnderLoad(each.mirrors)) {
+        for (Mirror standIn : each.mirrors) {
+          List<Mirror> pair = each.mirrors.stream().filter(one -> !one.equals(standIn)).toList();
+          byPair.computeIfAbsent(pair, _ -> new ArrayList<>()).add(each);
+        }
+      }
+    }
+    byPair.forEach(
+        (pair, sets) -> {
+          if (sets.size() > MOST_SETS_OF_A_PAIR && work.containsAll(sets)) {
+            sets.sort(Comparator.comparingDouble(each -> -each.size));
+            join(sets.subList(MOST_SETS_OF_A_PAIR - 1, sets.size()), pair);
+          }
+        });
+  }
+
+  private void join(List<Work> sets, List<Mirror> pair) {
+    work.removeAll(sets);
+    work.addFirst(
+        new Work(
+            sets.stream().map(Work::keys).reduce(KeyRanges.NONE, KeyRanges::union),
+            sets.stream().mapToDouble(Work::size).sum(),
+            sets.stream().mapToDouble(Work::millisPerShare).average().orElseThrow(),
+            new ArrayList<>(pair)));
+  }
+
+  private static boolean isUnderLoad(List<Mirror> mirrors) {
+    return mirrors.stream().anyMatch(mirror -> mirror.load.crowd() > 0);
   }
 
   /**
@@ -220,7 +267,10 @@ final class MirrorAssignment {
   private static void keepUsefulMirrors(Work work, double soonest) {
     List<Mirror> inOrder = List.copyOf(work.mirrors);
     work.mirrors.sort(
-        Comparator.comparingDouble(each -> each.load.finishOf(each.plannedMillis + work.millis())));
+        Comparator.comparingDouble(
+            each ->
+                each.load.finishOf(each.plannedMillis + work.millis())
+                    * priceOfExcess(each, inOrder)));
     int count = 1;
     double finish = work.finishAmong(count);
     double spare = soonest - work.mirrors.getFirst().plannedMillis;
@@ -237,6 +287,22 @@ final class MirrorAssignment {
     }
     // A mirror then reads the same part of its region from query to query, and keeps it in cache.
     work.mirrors.sort(Comparator.comparingInt(inOrder::indexOf));
+  }
+
+  /**
+   * Balancing with bounded loads. Each gateway sees only its own tasks at once, so all of them
+   * would send theirs to the same fastest mirror, however slight its lead. Where no task waits,
+   * that does no harm.
+   */
+  private static double priceOfExcess(Mirror mirror, List<Mirror> all) {
+    double recent = 0;
+    for (Mirror each : all) {
+      recent += each.load.recentMillis();
+    }
+    double excess = mirror.load.recentMillis() * all.size() / recent;
+    return excess > 1 && isUnderLoad(all)
+        ? Math.min(Math.pow(excess, POWER_OF_EXCESS), MOST_PRICE_OF_EXCESS)
+        : 1;
   }
 
   /** Iterative proportional fitting: a worker that would finish later takes less of each set. */

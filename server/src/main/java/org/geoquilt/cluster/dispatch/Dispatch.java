@@ -36,6 +36,7 @@ final class Dispatch implements BatchSource {
    */
   private static final long LEAST_TICK_NANOS = Duration.ofMillis(25).toNanos();
 
+  private static final long TICK_FOR_STRAGGLERS_NANOS = Duration.ofMillis(8).toNanos();
   private static final long MOST_TICK_NANOS = Duration.ofMillis(150).toNanos();
   private static final int TICKS_PER_AGE = 10;
 
@@ -174,7 +175,8 @@ final class Dispatch implements BatchSource {
 
   private void awaitNews() {
     long relaxed = Math.max(lastTick - started, hedger.usualNanos()) / TICKS_PER_AGE;
-    long tick = Math.clamp(relaxed, LEAST_TICK_NANOS, MOST_TICK_NANOS);
+    long least = hedger.awaitsStragglers() ? TICK_FOR_STRAGGLERS_NANOS : LEAST_TICK_NANOS;
+    long tick = Math.clamp(relaxed, least, MOST_TICK_NANOS);
     backpressure.readerWaits(true);
     // A reader of a stream may need no more rows than the first that come.
     int count = template.streams() ? 1 : Math.ceilDiv(running.size(), RUNNING_PER_NEWS);

@@ -107,6 +107,11 @@ final class Hedger {
     }
   }
 
+  /** Whether the running attempts are the last of many, and can be hedged early. */
+  boolean awaitsStragglers() {
+    return HedgingPolicy.areStragglers(running.size(), completed) && budget.hasSurplus();
+  }
+
   /** Returns the age at which each running attempt is late. */
   private ToLongFunction<TaskAttempt> lateAfter() {
     if (!routing.choosesFreely() || budget.isSpent()) {
@@ -114,7 +119,7 @@ final class Hedger {
     }
     long usual = budget.usualNanos(narrow);
     long late = HedgingPolicy.lateAfterNanos(Math.max(usual, slowestAcceptedNanos));
-    if (!HedgingPolicy.areStragglers(running.size(), completed) || !budget.hasSurplus()) {
+    if (!awaitsStragglers()) {
       return _ -> late;
     }
     return attempt ->

@@ -30,7 +30,7 @@ record HedgingPolicy(
 
   private static final long SILENT_GRACE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long LATE_GRACE_NANOS = Duration.ofMillis(250).toNanos();
-  private static final long STRAGGLER_GRACE_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long STRAGGLER_GRACE_NANOS = Duration.ofMillis(10).toNanos();
   private static final long BEHIND_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LAST_RESORT_GRACE_NANOS = Duration.ofSeconds(2).toNanos();
 

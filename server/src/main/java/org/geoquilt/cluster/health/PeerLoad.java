@@ -12,6 +12,7 @@ final class PeerLoad {
   private static final double CROWD_FADING_NANOS = (double) Duration.ofSeconds(1).toNanos();
   private static final double PACE_FADING_NANOS = (double) Duration.ofSeconds(10).toNanos();
 
+  private static final double SHARE_FADING_NANOS = (double) Duration.ofSeconds(2).toNanos();
   private static final long LACKING_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final int REPORTS_IN_CROWD = 16;
@@ -54,6 +55,15 @@ final class PeerLoad {
   private final Fading endedMillis = new Fading(BACKLOG_FADING_NANOS);
   private final Fading crowd = new Fading(CROWD_FADING_NANOS);
   private final Fading logPace = new Fading(PACE_FADING_NANOS);
+  private final Fading recentMillis = new Fading(SHARE_FADING_NANOS);
+
+  /** How long the last task was overdue, if it ended without an answer. */
+  private final Fading stalledMillis = new Fading(BACKLOG_FADING_NANOS);
+
+  /** The time since which this node has had tasks there, and none of them has ended. */
+  private long awaitedSince;
+
+  private boolean isAwaited;
   private double outstandingMillis;
   private int outstandingTasks;
   private int cores = 1;
@@ -69,6 +79,26 @@ final class PeerLoad {
     return hasLacked && now - lackedAt < LACKING_NANOS;
   }
 
+  /** Notes that this node waits for the worker from now on, if it has not done so already. */
+  synchronized void await(long now) {
+    awaitedSince = isAwaited ? awaitedSince : now;
+    isAwaited = true;
+  }
+
+  /** Notes that the worker has answered a task, and so is not stalled. */
+  synchronized void answered(long now) {
+    stalledMillis.set(0, now);
+  }
+
+  /**
+   * Returns by how much the next answer is overdue. Pauses have a heavy tail, so a worker that has
+   * stood still for some time is likely to stand still for as long again.
+   */
+  private double overdueMillis(long now) {
+    double waited = Math.min((now - awaitedSince) / 1e6, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
+    return isAwaited ? Math.max(0, waited - outstandingMillis) : 0;
+  }
+
   synchronized void sent(double expectedMillis) {
     outstandingTasks++;
     outstandingMillis += Math.min(expectedMillis, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
@@ -76,6 +106,10 @@ final class PeerLoad {
 
   synchronized void ended(double expectedMillis, long now) {
     double counted = Math.min(expectedMillis, WorkerLoad.Backlog.MOST_MILLIS_OF_A_TASK);
+    stalledMillis.set(overdueMillis(now), now);
+    recentMillis.set(recentMillis.at(now) + counted, now);
+    awaitedSince = now;
+    isAwaited &= outstandingTasks > 1;
     // An idle worker's is exactly 0, whatever has been rounded meanwhile.
     outstandingMillis = --outstandingTasks == 0 ? 0 : outstandingMillis - counted;
     endedMillis.set(endedMillis.at(now) + counted, now);
@@ -103,7 +137,13 @@ final class PeerLoad {
    */
   synchronized double backlogMillis(long now) {
     double afterglow = crowd(now) > 0 ? AFTERGLOW * endedMillis.at(now) : 0;
-    return (outstandingMillis + othersMillis.at(now) + afterglow) / cores;
+    double stall = Math.max(overdueMillis(now), stalledMillis.at(now));
+    return (outstandingMillis + othersMillis.at(now) + afterglow + stall) / cores;
+  }
+
+  /** Returns, for each core, the work that this node has given it in about the last two seconds. */
+  synchronized double recentMillis(long now) {
+    return recentMillis.at(now) / cores;
   }
 
   synchronized double crowd(long now) {

@@ -62,12 +62,16 @@ public final class PeerMonitor {
   }
 
   public void heardFrom(String worker, WorkerLoad load) {
-    invalidateIf(peer(worker).endedTask(load, System.nanoTime()));
+    long now = System.nanoTime();
+    peer(worker).queue.answered(now);
+    invalidateIf(peer(worker).endedTask(load, now));
   }
 
   /** A task is on its way, and adds so much to the worker's backlog until it has {@link #ended}. */
   public void sent(String worker, double expectedMillis) {
-    peer(worker).queue.sent(expectedMillis);
+    PeerLoad queue = peer(worker).queue;
+    queue.sent(expectedMillis);
+    queue.await(System.nanoTime());
   }
 
   public void ended(String worker, double expectedMillis) {
@@ -116,7 +120,10 @@ public final class PeerMonitor {
       long coldNanos = peer.coldNanos(now);
       pace = coldNanos > 0 ? Math.max(pace, SlowStart.handicap(coldNanos)) : pace;
       return new ReplicaLoad(
-          peer.queue.backlogMillis(now), slowness * transit * pace, peer.queue.crowd(now));
+          peer.queue.backlogMillis(now),
+          slowness * transit * pace,
+          peer.queue.crowd(now),
+          peer.queue.recentMillis(now));
     };
   }
 

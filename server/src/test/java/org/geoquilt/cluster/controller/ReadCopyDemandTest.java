@@ -69,7 +69,7 @@ class ReadCopyDemandTest {
 
   @Test
   void testLightOrEvenOrBriefWorkNamesNobody() {
-    assertThat(untilHot(0.3, 0.01, HOUR)).isEqualTo(HOUR);
+    assertThat(untilHot(0.2, 0.01, HOUR)).isEqualTo(HOUR);
     assertThat(untilHot(1, 0.95, HOUR)).isEqualTo(HOUR);
     for (int burst = 0; burst < 100; burst++) {
       assertThat(untilHot(0.7, 0.4, 6)).isEqualTo(6);

@@ -28,6 +28,19 @@ class PeerLoadTest {
   }
 
   @Test
+  void testWorkerThatStandsStillCountsAsBacklogged() {
+    peer.sent(4);
+    peer.await(0);
+    assertThat(peer.backlogMillis(SECOND / 1000)).isEqualTo(4);
+    assertThat(peer.backlogMillis(SECOND / 10)).isEqualTo(100);
+
+    peer.ended(4, SECOND / 10);
+    assertThat(peer.backlogMillis(SECOND / 10)).as("after its task is cancelled").isEqualTo(96);
+    peer.answered(SECOND / 10);
+    assertThat(peer.backlogMillis(SECOND)).isZero();
+  }
+
+  @Test
   void testSlowWorkerIsFoundOutAndForgiven() {
     peer.took(10_000, 10, 0);
     assertThat(peer.pace(0)).as("one dear query says little").isLessThan(1.1);
