@@ -57,6 +57,12 @@ public final class DressRehearsal {
   /** After each such amount of real work it pauses, so a trickle of queries does not stop it. */
   private static final Duration NOTABLE_WORK = Duration.ofMillis(50);
 
+  /**
+   * A node that starts with rows waits this long, since users come back within it after an outage.
+   * A rehearsal that they stopped would only have kept the compiler from their code.
+   */
+  private static final Duration RETURN_OF_USERS = Duration.ofSeconds(30);
+
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final Duration BRIEF_PAUSE = Duration.ofMillis(100);
   private static final Logger LOG = LoggerFactory.getLogger(DressRehearsal.class);
@@ -141,6 +147,9 @@ public final class DressRehearsal {
         || Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
         || Boolean.getBoolean(WorkerWarmUp.SKIP_PROPERTY)) {
       return false;
+    }
+    if (demand.hasLargeTables.getAsBoolean()) {
+      pause(RETURN_OF_USERS);
     }
     do {
       pause(PAUSE);

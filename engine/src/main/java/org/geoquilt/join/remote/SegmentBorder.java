@@ -16,9 +16,10 @@ import org.geoquilt.storage.Segment;
 /**
  * Finds the keys beyond a segment that its shapes reach, which are those that a rim should have.
  *
+ * @param own those of the segment's keys that have not moved away
  * @param extent holds all rows of the side that is probed
  */
-public record SegmentBorder(Segment segment, Box extent, DerivedDataCache cache) {
+public record SegmentBorder(Segment segment, KeyRanges own, Box extent, DerivedDataCache cache) {
   /** Cells this much finer than a probe ask for little that it does not touch. */
   static final int DETAIL = 1;
 
@@ -30,7 +31,12 @@ public record SegmentBorder(Segment segment, Box extent, DerivedDataCache cache)
   private static final int MOST_RANGES = 1024;
 
   /** The key under which {@link #keys} are cached. */
-  private record Key(Box extent, boolean ofGiants) {}
+  private record Key(KeyRanges own, Box extent, boolean ofGiants) {}
+
+  /** For a segment that has all its keys. */
+  public SegmentBorder(Segment segment, Box extent, DerivedDataCache cache) {
+    this(segment, segment.coverage(), extent, cache);
+  }
 
   /**
    * Returns the keys that any shape reaches, except the wide ones. A join that has asked for some
@@ -42,9 +48,9 @@ public record SegmentBorder(Segment segment, Box extent, DerivedDataCache cache)
     DerivedData derived = new DerivedData(segment, cache);
     return cache.value(
         segment,
-        new Key(extent, ofGiants),
-        () -> find(derived.shapesWithin(segment.coverage()), ofGiants),
-        keys -> 2L * Long.BYTES * keys.size());
+        new Key(own, extent, ofGiants),
+        () -> find(derived.shapesWithin(own), ofGiants),
+        keys -> 2L * Long.BYTES * (keys.size() + own.size()));
   }
 
   private KeyRanges find(long[] within, boolean ofGiants) {
@@ -53,13 +59,16 @@ public record SegmentBorder(Segment segment, Box extent, DerivedDataCache cache)
     for (int row = inner.nextClearBit(0); row < segment.rows(); row = inner.nextClearBit(row + 1)) {
       Checkpoint.poll();
       Box box = SegmentIndex.box(segment, row);
-      if (segment.form(row) == SpatialForm.GIANT && !isWide(box)) {
+      if (isWide(box) || box.isEmpty() || !own.intersects(box)) {
+        continue;
+      }
+      if (segment.form(row) == SpatialForm.GIANT) {
         cells.addAll(ofGiant(row, box).cells());
-      } else if (!ofGiants && segment.form(row) == SpatialForm.ORDINARY && !isWide(box)) {
+      } else if (!ofGiants && segment.form(row) == SpatialForm.ORDINARY) {
         cells.addAll(Cell.covering(box.intersection(extent), DETAIL));
       }
     }
-    return KeyRanges.of(cells).minus(segment.coverage()).coarsen(MOST_RANGES);
+    return KeyRanges.of(cells).minus(own).coarsen(MOST_RANGES);
   }
 
   /**

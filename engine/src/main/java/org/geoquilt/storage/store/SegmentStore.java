@@ -317,6 +317,11 @@ public final class SegmentStore implements AutoCloseable {
     }
   }
 
+  /** Whether the disk has so little room that nothing should wait to be deleted or merged. */
+  public boolean isShortOfSpace() {
+    return layerFiles.isShortOfSpace();
+  }
+
   /** Whether a segment is being received or merged. */
   public boolean isWriting() {
     return writing.get() > 0;

@@ -73,6 +73,10 @@ public interface Replicas {
       this(version, deleted, trimmed, kept, Set.of(), List.of(), List.of());
     }
 
+    Discard withoutTrimming() {
+      return new Discard(version, deleted, Set.of(), kept, mended, dropped, truncated);
+    }
+
     public boolean isEmpty() {
       return deleted.isEmpty()
           && trimmed.isEmpty()

@@ -68,6 +68,14 @@ public final class SegmentService implements AutoCloseable {
   /** A throttled move keeps one waiting for long, and a repair must not queue behind that. */
   private static final int EXPORTING_THREADS = (THREADS_ARE_SCARCE ? 1 : 8) * THREADS_A_FETCH;
 
+  /**
+   * On virtual machines, sending a copy costs twice what making it does, in other threads and in
+   * the kernel. So these rests leave the queries about two thirds of a busy core.
+   */
+  private static final int EXPORT_RESTS = 8;
+
+  private static final int HURRIED_EXPORT_RESTS = 4;
+
   /** Blocks of 64 KiB: 16 MiB a second, or about 0.2% of a core. */
   private static final double SCRUBBED_BLOCKS_PER_SECOND = 256;
 
@@ -285,7 +293,7 @@ public final class SegmentService implements AutoCloseable {
     return new EmptyMessage();
   }
 
-  /** A move is what ends an overload, so its copies get half of the time during one. */
+  /** A move is what ends an overload, so its copies get more of the time during one. */
   public void hurryMovesWhile(BooleanSupplier overloaded) {
     isOverloaded = overloaded;
   }
@@ -299,8 +307,8 @@ public final class SegmentService implements AutoCloseable {
                 switch (share.yielding()) {
                   case NEVER -> 0;
                   case UNLESS_OVERLOADED ->
-                      isOverloaded.getAsBoolean() ? 1 : BackgroundBudget.USUAL_RESTS;
-                  case ALWAYS -> BackgroundBudget.USUAL_RESTS;
+                      isOverloaded.getAsBoolean() ? HURRIED_EXPORT_RESTS : EXPORT_RESTS;
+                  case ALWAYS -> EXPORT_RESTS;
                 });
     LayerTransfer.send(store, share, call::send, pause);
     return new EmptyMessage();
@@ -309,7 +317,10 @@ public final class SegmentService implements AutoCloseable {
   private EmptyMessage discard(Replicas.Discard discard) {
     discard.mended().forEach(store.salvage()::delete);
     discard.deleted().forEach(part -> store.discard(part, discard.version()));
-    discard.applyTo(store.layers(), () -> !store.isVoid(discard.version()));
+    // The controller repeats an order to trim for as long as it finds the rows.
+    boolean trims = discard.trimmed().isEmpty() || store.isShortOfSpace() || warmUp.mayTrim();
+    (trims ? discard : discard.withoutTrimming())
+        .applyTo(store.layers(), () -> !store.isVoid(discard.version()));
     return new EmptyMessage();
   }
 

@@ -17,6 +17,11 @@ public interface WarmUpListener {
   /** Those rows have been published, and the client is waiting still. */
   default void published() {}
 
+  /** Says at once whether the rows that have moved away may go. If not, it prepares for that. */
+  default boolean mayTrim() {
+    return true;
+  }
+
   /**
    * A move has made these copies, which may be none, and its cutover is waiting.
    *

@@ -41,6 +41,7 @@ final class BackgroundWarmUp {
   /** The tables that the last load's warm-up saw. Once there are others, it has been published. */
   private volatile List<Long> loadedTables = List.of();
 
+  private final TrimDelay trimming = new TrimDelay(System::nanoTime);
   private final ReentrantLock copying = new ReentrantLock();
   private volatile List<Long> tablesOfRims = List.of();
   private volatile boolean owesGuesses;
@@ -100,14 +101,9 @@ final class BackgroundWarmUp {
         watchesUntil = System.nanoTime();
       }
       // Queries do not stop it, since they would copy the same rims at a greater cost.
-      Runnable throttle = tasks.background().throttle();
-      copyRims(
-          snapshot,
-          () -> {
-            checkpoint.run();
-            throttle.run();
-          });
+      copyRims(snapshot, paced(checkpoint));
     }
+    trimming.prepare(kept -> locked(() -> rims.run(latest.get(), kept, paced(checkpoint))));
     if (guessing) {
       rims.keep();
       guessWhileIdle(checkpoint);
@@ -119,16 +115,36 @@ final class BackgroundWarmUp {
   /** Copies the likely rims, unless it has done so for these tables. Any thread may call this. */
   void copyRims(Snapshot snapshot, Runnable checkpoint) {
     List<Long> tables = LikelyJoins.storagesOf(snapshot);
+    locked(
+        () -> {
+          if (!tables.equals(tablesOfRims)) {
+            tablesOfRims = tables;
+            owesGuesses = true;
+            rims.run(snapshot, KeyRanges.ALL, checkpoint);
+          }
+        });
+  }
+
+  /** See {@link TrimDelay#allows}. */
+  boolean mayTrim() {
+    return trimming.allows(ownKeys.apply(latest.get()));
+  }
+
+  private void locked(Runnable work) {
     copying.lock();
     try {
-      if (!tables.equals(tablesOfRims)) {
-        tablesOfRims = tables;
-        owesGuesses = true;
-        rims.run(snapshot, checkpoint);
-      }
+      work.run();
     } finally {
       copying.unlock();
     }
+  }
+
+  private Runnable paced(Runnable checkpoint) {
+    Runnable throttle = tasks.background().throttle(() -> TaskService.RESTS_OF_A_WARM_UP);
+    return () -> {
+      checkpoint.run();
+      throttle.run();
+    };
   }
 
   /** The same, when the worker's border has moved. */

@@ -51,28 +51,40 @@ final class RimPrefetch {
     rims.keep(copiedLogs);
   }
 
-  /** The checkpoint is called often. It may pause, or throw to stop. */
-  void run(Snapshot snapshot, Runnable checkpoint) {
+  /**
+   * Copies the rims, and builds their indexes.
+   *
+   * @param kept the worker counts as holding none but these keys
+   * @param checkpoint is called often. It may pause, or throw to stop
+   */
+  void run(Snapshot snapshot, KeyRanges kept, Runnable checkpoint) {
     long began = System.nanoTime();
-    List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
-    rims.forgetAllBut(snapshot.tables().stream().map(Table::log).toList());
-    copiedLogs = tables.stream().map(Table::log).toList();
     long bytes = rims.bytes();
+    copy(snapshot, kept, checkpoint);
+    long copied = System.nanoTime();
+    List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
     try (SegmentRefs refs = store.newRefs()) {
-      for (Table side : tables) {
-        rims.copyAhead(side.log(), keysOf(side, tables, refs), checkpoint);
-      }
-      long copied = System.nanoTime();
       for (Table probes : tables) {
         index(probes, tables, refs, checkpoint);
       }
-      version = snapshot.version();
-      if (rims.bytes() > bytes) {
-        LOG.info(
-            "copied rims of {} KiB ahead in {} ms, and indexed them in {} ms",
-            rims.bytes() >> 10,
-            Duration.ofNanos(copied - began).toMillis(),
-            Duration.ofNanos(System.nanoTime() - copied).toMillis());
+    }
+    version = snapshot.version();
+    if (rims.bytes() > bytes) {
+      LOG.info(
+          "copied rims of {} KiB ahead in {} ms, and indexed them in {} ms",
+          rims.bytes() >> 10,
+          Duration.ofNanos(copied - began).toMillis(),
+          Duration.ofNanos(System.nanoTime() - copied).toMillis());
+    }
+  }
+
+  private void copy(Snapshot snapshot, KeyRanges kept, Runnable checkpoint) {
+    List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
+    rims.forgetAllBut(snapshot.tables().stream().map(Table::log).toList());
+    copiedLogs = tables.stream().map(Table::log).toList();
+    try (SegmentRefs refs = store.newRefs()) {
+      for (Table side : tables) {
+        rims.copyAhead(side.log(), keysOf(side, tables, kept, refs), checkpoint);
       }
     }
   }
@@ -81,26 +93,30 @@ final class RimPrefetch {
    * In a chain, the shapes that were found in a rim probe the next table. Only the rims of larger
    * tables count as such probes, or each rim would widen the others without end.
    */
-  private KeyRanges keysOf(Table side, List<Table> tables, SegmentRefs refs) {
+  private KeyRanges keysOf(Table side, List<Table> tables, KeyRanges kept, SegmentRefs refs) {
     KeyRanges keys = KeyRanges.NONE;
     for (Table probes : tables) {
       if (LikelyJoins.isLikely(probes, side)) {
+        KeyRanges held = refs.view(probes.log()).held().intersection(kept);
         for (Segment segment : own(probes, refs)) {
           boolean onlyGiants = probes.id() == side.id() && !LikelyJoins.isLikely(segment, segment);
-          keys = keys.union(border(segment, side).keys(onlyGiants));
+          keys = keys.union(border(segment, held, side).keys(onlyGiants));
         }
         if (tables.indexOf(probes) < tables.indexOf(side)) {
           for (Segment segment : rims.segments(probes.log())) {
-            keys = keys.union(segment.coverage()).union(border(segment, side).keys(false));
+            keys =
+                keys.union(segment.coverage())
+                    .union(border(segment, KeyRanges.ALL, side).keys(false));
           }
         }
       }
     }
-    return keys.minus(refs.view(side.log()).held());
+    return keys.minus(refs.view(side.log()).held().intersection(kept));
   }
 
-  private SegmentBorder border(Segment probes, Table side) {
-    return new SegmentBorder(probes, side.geometry().extent(), cache);
+  private SegmentBorder border(Segment probes, KeyRanges held, Table side) {
+    return new SegmentBorder(
+        probes, probes.coverage().intersection(held), side.geometry().extent(), cache);
   }
 
   private void index(Table probes, List<Table> tables, SegmentRefs refs, Runnable checkpoint) {

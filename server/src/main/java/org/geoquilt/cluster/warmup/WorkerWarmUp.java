@@ -260,7 +260,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     }
     Runnable checkpoint = until(LIMIT, unneeded);
     prebuilder.buildAll(latest.get(), checkpoint);
-    attempt("copying rims", () -> rims.run(latest.get(), checkpoint));
+    attempt("copying rims", () -> rims.run(latest.get(), KeyRanges.ALL, checkpoint));
     replay(plans, latest, ownKeys(latest.get()), checkpoint);
   }
 
@@ -323,6 +323,18 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
             replay(plans, () -> snapshot, keysAfter, paced);
           }
         });
+  }
+
+  @Override
+  public boolean mayTrim() {
+    try {
+      return !enabled
+          || isNew()
+          || store.bytes() < SlowStart.LEAST_STORED_BYTES
+          || unawaited.mayTrim();
+    } catch (SqlException _) {
+      return true;
+    }
   }
 
   /** Takes tables back to the versions that were copied. Later rows come only at the cutover. */

@@ -57,12 +57,15 @@ public final class RimCache {
   private final SegmentStore store;
   private final Dispatcher dispatcher;
   private final DerivedDataCache cache;
+  private final BackgroundBudget budget;
   private final Map<History, TableRim> tables = new ConcurrentHashMap<>();
 
   /** It is null, and nothing is copied, until {@link #fetchBy} has been called. */
   private volatile RimSource source;
 
-  RimCache(SegmentStore store, Dispatcher dispatcher, DerivedDataCache cache) {
+  RimCache(
+      SegmentStore store, Dispatcher dispatcher, DerivedDataCache cache, BackgroundBudget budget) {
+    this.budget = budget;
     this.cache = cache;
     this.store = store;
     this.dispatcher = dispatcher;
@@ -165,8 +168,9 @@ public final class RimCache {
     try (SegmentRefs refs = store.newRefs()) {
       List<Segment> others = new ArrayList<>(strataOf(refs.all()));
       others.addAll(segments());
+      Runnable pause = budget.throttle();
       for (Segment heir : merged.strata()) {
-        JoinIndexPrebuild.inherit(heir, strataOf(sources), others, cache, () -> {});
+        JoinIndexPrebuild.inherit(heir, strataOf(sources), others, cache, pause);
       }
     }
   }

@@ -98,7 +98,7 @@ public final class TaskService {
     this.background = new BackgroundBudget(scheduler::isFull, cores);
     this.warmUpScheduler = Suppliers.memoize(() -> new TaskScheduler(1, memory));
     this.dispatcher = new Dispatcher(name, rpc, directory, scheduler::load);
-    this.rims = new RimCache(store, dispatcher, memory.cache());
+    this.rims = new RimCache(store, dispatcher, memory.cache(), background);
     this.profiler = new KeyProfiler(cores);
     noteStoredBytes();
   }
