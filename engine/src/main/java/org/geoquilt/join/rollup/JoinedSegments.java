@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -59,10 +60,14 @@ final class JoinedSegments {
    * @param outer the digest of the segment's {@link Masks} if the side is the bridge, or else null
    */
   private record SplitKey(
-      int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead, HashCode outer) {}
+      int edge, Object segment, KeyRanges keys, long greatestId, HashCode dead, HashCode outer) {
+    SplitKey at(int otherEdge, KeyRanges otherKeys) {
+      return new SplitKey(otherEdge, segment, otherKeys, greatestId, dead, outer);
+    }
+  }
 
   /** The key under which the digest of some splits' rows is cached. */
-  private record DigestKey(Object splits, List<Object> lineages) {}
+  private record DigestKey(List<SplitKey> splits) {}
 
   /**
    * A segment's shapes, by whether they reach beyond some keys. The sets are shared. Rims grow with
@@ -162,12 +167,15 @@ final class JoinedSegments {
    *     every point that it matches, so the chunks that stay in a move may keep their rollups
    */
   Object keyFor(KeyRanges probed) {
+    return splitsAt(probed);
+  }
+
+  private List<SplitKey> splitsAt(KeyRanges probed) {
     List<SplitKey> splits = new ArrayList<>();
     for (SplitKey each : keys) {
       KeyRanges near = each.keys.intersection(probed);
       if (!near.isEmpty()) {
-        splits.add(
-            new SplitKey(each.edge, each.segment, near, each.greatestId, each.dead, each.outer));
+        splits.add(each.at(each.edge, near));
       }
     }
     return splits;
@@ -181,28 +189,36 @@ final class JoinedSegments {
     if (!task.context.takesFastPath(points.ownRows() >= sideRows)) {
       return null;
     }
-    DigestKey key = new DigestKey(keyFor(probed), lineages);
-    long bytes = keys.size() * (BYTES_A_SPLIT_KEY + 2L * Long.BYTES * probed.size());
-    return task.context.memory().cache().value(points, key, () -> digestAt(probed), _ -> bytes);
-  }
-
-  private HashCode digestAt(KeyRanges probed) {
+    List<SplitKey> splits = splitsAt(probed);
     Hasher all = Hashing.sha256().newHasher().putUnencodedChars(lineages.toString());
     for (int edge = 0; edge < sides.size(); edge++) {
-      Side side = sides.get(edge);
-      SideDigest digest = new SideDigest();
-      for (Split split : side.splits) {
-        KeyRanges near = split.ranges().intersection(probed);
-        if (!near.isEmpty()) {
-          task.context.checkpoint();
-          BitSet leftOut =
-              edge == plan.bridge ? masks(side.table, split.segment(), region).outer : new BitSet();
-          digest.add(side.table, split, near, side.greatestId, leftOut);
-        }
-      }
-      all.putBytes(digest.finish().asBytes());
+      all.putBytes(digestOf(edge, splits, points, probed).asBytes());
     }
     return all.hash();
+  }
+
+  /** Plans that have the same side share its digest, whichever edge it is. */
+  private HashCode digestOf(int edge, List<SplitKey> splits, Segment points, KeyRanges probed) {
+    List<SplitKey> own =
+        splits.stream().filter(each -> each.edge == edge).map(each -> each.at(0, each.keys)).toList();
+    long bytes = own.size() * (BYTES_A_SPLIT_KEY + 2L * Long.BYTES * probed.size());
+    DerivedDataCache cache = task.context.memory().cache();
+    return cache.value(points, new DigestKey(own), () -> readDigest(edge, probed), _ -> bytes);
+  }
+
+  private HashCode readDigest(int edge, KeyRanges probed) {
+    Side side = sides.get(edge);
+    SideDigest digest = new SideDigest();
+    for (Split split : side.splits) {
+      KeyRanges near = split.ranges().intersection(probed);
+      if (!near.isEmpty()) {
+        task.context.checkpoint();
+        BitSet leftOut =
+            edge == plan.bridge ? masks(side.table, split.segment(), region).outer : new BitSet();
+        digest.add(side.table, split, near, side.greatestId, leftOut);
+      }
+    }
+    return digest.finish();
   }
 
   /** Returns what the rollup of all the inner shapes of a scanned segment depends on. */

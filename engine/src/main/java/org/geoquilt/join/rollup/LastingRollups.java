@@ -1,5 +1,6 @@
 package org.geoquilt.join.rollup;
 
+import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import org.geoquilt.join.rollup.RollupShelf.Slot;
@@ -18,8 +19,9 @@ record LastingRollups(
 
   /** Gives an empty account the rollup of the same rows, if there is one in the cache or a file. */
   void recover(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
-    String name = nameOf(segment, chunk, key);
-    Slot slot = name == null ? null : RollupShelf.of(segment, cache()).slots.get(name);
+    Map<String, Slot> slots = RollupShelf.of(segment, cache()).slotsOf(plan.digest);
+    String name = slots.isEmpty() ? null : nameOf(segment, chunk, key);
+    Slot slot = name == null ? null : slots.get(name);
     if (slot == null) {
       return;
     }

@@ -80,10 +80,14 @@ final class RollupShelf {
     return ALL.computeIfAbsent(cache.identity(segment), _ -> new RollupShelf());
   }
 
+  /** Returns the slots of one plan by their names. */
+  Map<String, Slot> slotsOf(HashCode plan) {
+    return slots.isEmpty() ? Map.of() : slots.subMap(plan + "-", plan + ".");
+  }
+
   /** Whether any rollup of a plan has a file. */
   boolean hasFileOf(HashCode plan) {
-    return !slots.isEmpty()
-        && slots.subMap(plan + "-", plan + ".").values().stream().anyMatch(s -> s.file != null);
+    return slotsOf(plan).values().stream().anyMatch(slot -> slot.file != null);
   }
 
   /** Adds the slot of a new rollup, which takes over any file of the same name. */
