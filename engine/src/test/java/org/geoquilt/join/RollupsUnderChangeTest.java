@@ -143,9 +143,10 @@ class RollupsUnderChangeTest {
       parts.stream().filter(_ -> random.nextBoolean()).forEach(cluster.uncommitted::add);
       for (int step = 0; step < STEPS; step++) {
         changeParts(random.nextInt(2));
-        if (random.nextBoolean()) {
+        if (random.nextInt(3) == 0) {
           cluster.rearrangeSides(tables);
         }
+        cluster.renewRims(tables);
         if (random.nextInt(3) == 0) {
           cluster.cache = new DerivedDataCache(1L << 30, 0, Duration.ofMinutes(1));
           stored = new StoredRollups(files, cluster.cache);

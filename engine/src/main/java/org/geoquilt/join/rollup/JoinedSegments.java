@@ -1,6 +1,5 @@
 package org.geoquilt.join.rollup;
 
-import org.geoquilt.operator.memory.DerivedDataCache;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -14,6 +13,7 @@ import org.geoquilt.geometry.Cell;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.SpatialForm;
 import org.geoquilt.join.JoinContext;
+import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.plan.JoinEdge;
 import org.geoquilt.plan.JoinKind;
 import org.geoquilt.plan.Scan;
@@ -200,7 +200,10 @@ final class JoinedSegments {
   /** Plans that have the same side share its digest, whichever edge it is. */
   private HashCode digestOf(int edge, List<SplitKey> splits, Segment points, KeyRanges probed) {
     List<SplitKey> own =
-        splits.stream().filter(each -> each.edge == edge).map(each -> each.at(0, each.keys)).toList();
+        splits.stream()
+            .filter(each -> each.edge == edge)
+            .map(each -> each.at(0, each.keys))
+            .toList();
     long bytes = own.size() * (BYTES_A_SPLIT_KEY + 2L * Long.BYTES * probed.size());
     DerivedDataCache cache = task.context.memory().cache();
     return cache.value(points, new DigestKey(own), () -> readDigest(edge, probed), _ -> bytes);

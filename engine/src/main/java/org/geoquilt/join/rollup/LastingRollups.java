@@ -1,8 +1,8 @@
 package org.geoquilt.join.rollup;
 
-import java.util.Map;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.util.Map;
 import org.geoquilt.join.rollup.RollupShelf.Slot;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.DerivedDataCache;

@@ -137,6 +137,13 @@ public final class ScatteredCluster {
         });
   }
 
+  /** All workers get other rims, and keep their own segments. */
+  public void renewRims(List<RandomTable> tables) {
+    for (Worker worker : workers) {
+      tables.forEach(table -> worker.rims.put(table.id, rimsOf(table, worker.held)));
+    }
+  }
+
   private TableSegments committed(TableSegments all) {
     Predicate<Split> counts = split -> !uncommitted.contains(split.segment().part());
     return new TableSegments(
