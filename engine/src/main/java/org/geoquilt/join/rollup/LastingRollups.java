@@ -33,13 +33,17 @@ record LastingRollups(
       account.replace(kept, kept.heapBytes());
     } else if (slot.file != null) {
       // Reading a file costs less than one scan, so it has no price.
-      account.pay(0, 0, () -> shelve(read(slot), segment, chunk, key), Rollup::heapBytes);
+      account.pay(0, 0, () -> read(slot), Rollup::heapBytes);
+      if (account.get() != null && account.get().hasCells()) {
+        // If the rollup proves out of date, its slot is what gives up the file.
+        noteUse(account, segment, chunk, key);
+      }
     }
   }
 
   private Rollup read(Slot slot) {
     RollupShelf.File file = slot.file;
-    byte[] bytes = file == null ? null : file.read();
+    byte[] bytes = file == null ? null : file.directory().readBytes(file.name()).orElse(null);
     if (bytes == null) {
       slot.file = null;
       return null;
@@ -47,26 +51,22 @@ record LastingRollups(
     return RollupFormat.decode(bytes, plan, pivot);
   }
 
-  /** Returns a new rollup, or null, with a slot under its name if it has a name. */
-  Rollup shelve(Rollup rollup, Segment segment, Chunk chunk, RollupKey key) {
-    String name = rollup == null || !rollup.hasCells() ? null : nameOf(segment, chunk, key);
-    if (name == null) {
-      return rollup;
-    }
-    Slot slot = new Slot(key, joined.lineages, plan.pivotColumn());
-    Rollup shelved = rollup.in(slot);
-    RollupShelf.of(segment, cache()).put(name, slot, shelved);
-    return shelved;
-  }
-
-  /** Notes that the task has read the account's rollup. */
+  /**
+   * Notes that the task has read the account's rollup. That gets a slot if it is new, or if its name
+   * has changed because a bulk load has handed its segments to other tables.
+   */
   void noteUse(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
     Rollup rollup = account.get();
     if (rollup.slot != null && rollup.slot.lineages.equals(joined.lineages)) {
       rollup.slot.noteUse(rollup);
-    } else if (rollup.slot != null) {
-      // A bulk load has handed its segments to other tables, which changes the name.
-      account.replace(shelve(rollup.in(null), segment, chunk, key), rollup.heapBytes());
+      return;
+    }
+    String name = nameOf(segment, chunk, key);
+    if (name != null) {
+      Slot slot = new Slot(key, joined.lineages, plan.pivotColumn());
+      Rollup shelved = rollup.in(slot);
+      RollupShelf.of(segment, cache()).put(name, slot, shelved);
+      account.replace(shelved, shelved.heapBytes());
     }
   }
 

@@ -236,9 +236,7 @@ public final class RollupReader implements AutoCloseable {
       int price = paysByRows ? search : PASSES_A_BUILD * pass;
       int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
       if (mayBuild()) {
-        Supplier<Rollup> build =
-            () -> lasting.shelve(build(segment, rows, deleted), segment, chunk, key);
-        account.pay(work, price, build, Rollup::heapBytes);
+        account.pay(work, price, () -> build(segment, rows, deleted), Rollup::heapBytes);
       } else {
         account.charge(work);
       }

@@ -2,7 +2,6 @@ package org.geoquilt.join.rollup;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.hash.HashCode;
-import java.io.ByteArrayOutputStream;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -65,13 +64,7 @@ final class RollupShelf {
     }
   }
 
-  record File(CacheFiles directory, String name) {
-    /** Returns null unless the file is whole and sound. */
-    byte[] read() {
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      return directory.read(name, bytes::writeBytes) ? bytes.toByteArray() : null;
-    }
-  }
+  record File(CacheFiles directory, String name) {}
 
   /** Each name begins with the digest of the rollup's plan, and a hyphen. */
   final NavigableMap<String, Slot> slots = new ConcurrentSkipListMap<>();

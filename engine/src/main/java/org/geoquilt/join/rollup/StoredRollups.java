@@ -1,11 +1,9 @@
 package org.geoquilt.join.rollup;
 
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.geoquilt.join.index.StoredIndexes;
 import org.geoquilt.join.rollup.RollupShelf.Slot;
 import org.geoquilt.operator.memory.DerivedDataCache;
@@ -32,7 +30,6 @@ public final class StoredRollups {
 
   private static final int IDLE_ROUNDS_WHEN_FULL = 8;
   private static final int MOST_FILES = 2048;
-  private static final int RECORD_BYTES = 1 << 20;
 
   /** The files may take one of so many parts of the segments' bytes. */
   private static final int SEGMENTS_TO_FILES = 4;
@@ -128,12 +125,7 @@ public final class StoredRollups {
         return;
       }
       byte[] bytes = RollupFormat.encode(rollup, slot.pivotColumn, numbers);
-      var records =
-          IntStream.iterate(0, from -> from < bytes.length, from -> from + RECORD_BYTES)
-              .mapToObj(
-                  from ->
-                      Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + RECORD_BYTES)));
-      if (files.write(name, records.iterator())) {
+      if (files.writeBytes(name, bytes)) {
         slot.file = new RollupShelf.File(files, name);
         slot.written = slot.latest;
         slot.roundsSinceWrite = 0;

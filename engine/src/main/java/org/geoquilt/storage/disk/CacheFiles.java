@@ -1,5 +1,10 @@
 package org.geoquilt.storage.disk;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.ArrayList;
+import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -38,6 +43,7 @@ public final class CacheFiles {
   private static final long LEAST_FREE_BYTES = 256 << 20;
 
   private static final int MOST_RECORD_BYTES = 8 << 20;
+  private static final int PIECE_BYTES = 1 << 18;
   private static final int FRAME_BYTES = Integer.BYTES + Long.BYTES;
   private static final Logger LOG = LoggerFactory.getLogger(CacheFiles.class);
 
@@ -98,6 +104,24 @@ public final class CacheFiles {
     } finally {
       volume.disk().delete(partial);
     }
+  }
+
+  /** The same for some bytes that are of use only as a whole. */
+  public boolean writeBytes(String name, byte[] bytes) {
+    return write(
+        name,
+        IntStream.iterate(0, from -> from < bytes.length, from -> from + PIECE_BYTES)
+            .mapToObj(
+                from -> Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PIECE_BYTES)))
+            .iterator());
+  }
+
+  /** Returns what {@link #writeBytes} was given, if the file is whole and sound. */
+  public Optional<byte[]> readBytes(String name) {
+    List<byte[]> pieces = new ArrayList<>();
+    return read(name, pieces::add)
+        ? Optional.of(Bytes.concat(pieces.toArray(byte[][]::new)))
+        : Optional.empty();
   }
 
   private long append(DiskFile file, String name, long position, byte[] bytes) throws IOException {
