@@ -19,7 +19,7 @@ The profiles of the 96 machines agree, and add what one worker cannot show. Of 4
 
 | | share | what became of it |
 |---|--:|---|
-| indexes of rims: built ahead, carried through folds, or built by tasks | 20% | rims are stored, with their indexes |
+| indexes of rims: built ahead, carried through folds, or built by tasks | 20% | [rims are stored](stored-rims.md), with their indexes |
 | indexes of points, built by tasks. 1,074 files were torn, mostly those of young segments | 6% | the files are synced |
 | rollups | 6% | they are stored |
 | key indexes, for the corrections | 5% | nothing. They have about four bytes a row, and take hardly longer to build than to read |

@@ -52,8 +52,8 @@ record LastingRollups(
   }
 
   /**
-   * Notes that the task has read the account's rollup. That gets a slot if it is new, or if its name
-   * has changed because a bulk load has handed its segments to other tables.
+   * Notes that the task has read the account's rollup. That gets a slot if it is new, or if its
+   * name has changed because a bulk load has handed its segments to other tables.
    */
   void noteUse(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
     Rollup rollup = account.get();

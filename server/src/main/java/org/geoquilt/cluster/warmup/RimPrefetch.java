@@ -64,7 +64,8 @@ final class RimPrefetch {
     long copied = System.nanoTime();
     List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
     try (SegmentRefs refs = store.newRefs()) {
-      for (Table probes : tables) {
+      // Rims from files come with the indexes that queries use, and those queries are waiting.
+      for (Table probes : rims.areJustRestored() ? List.<Table>of() : tables) {
         index(probes, tables, refs, checkpoint);
       }
     }
@@ -84,7 +85,12 @@ final class RimPrefetch {
     copiedLogs = tables.stream().map(Table::log).toList();
     try (SegmentRefs refs = store.newRefs()) {
       for (Table side : tables) {
-        rims.copyAhead(side.log(), keysOf(side, tables, kept, refs), checkpoint);
+        KeyRanges keys = keysOf(side, tables, kept, refs);
+        rims.copyAhead(side.log(), keys, checkpoint);
+        if (!side.equals(tables.getLast())) {
+          KeyRanges held = refs.view(side.log()).held().intersection(kept);
+          rims.copyAhead(side.log(), keysOfGiants(side, keys).minus(held), checkpoint);
+        }
       }
     }
   }
@@ -112,6 +118,16 @@ final class RimPrefetch {
       }
     }
     return keys.minus(refs.view(side.log()).held().intersection(kept));
+  }
+
+  /**
+   * A giant that a chain finds in a rim can probe the next table only with all its own fragments.
+   * This returns their keys, for the giants at some of the rim's.
+   */
+  private KeyRanges keysOfGiants(Table table, KeyRanges found) {
+    return rims.segments(table.log()).stream()
+        .map(segment -> border(segment, found, table).keys(true))
+        .reduce(KeyRanges.NONE, KeyRanges::union);
   }
 
   private SegmentBorder border(Segment probes, KeyRanges held, Table side) {

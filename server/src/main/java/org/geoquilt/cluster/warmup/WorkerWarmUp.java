@@ -23,17 +23,12 @@ import org.geoquilt.cluster.replication.WarmUpListener;
 import org.geoquilt.cluster.worker.TaskService;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.geometry.KeyRanges;
-import org.geoquilt.join.index.StoredIndexes;
-import org.geoquilt.join.rollup.StoredRollups;
 import org.geoquilt.operator.memory.MemoryBudget;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.rpc.RpcClient;
 import org.geoquilt.rpc.RpcServer;
-import org.geoquilt.storage.disk.CacheFiles;
 import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.storage.format.SegmentFile;
 import org.geoquilt.storage.layer.ChangeLog;
-import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
 import org.geoquilt.tiling.Tile;
 import org.slf4j.Logger;
@@ -106,8 +101,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final RimPrefetch rims;
   private final Guesses guesses;
   private final BackgroundWarmUp unawaited;
-  private final StoredIndexes indexes;
-  private final StoredRollups rollups;
+  private final DerivedFiles files;
   private final boolean enabled =
       Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES && !Boolean.getBoolean(SKIP_PROPERTY);
   private final AtomicLong guessedBytes = new AtomicLong();
@@ -134,11 +128,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     rims = new RimPrefetch(store, tasks.rims(), memory.cache());
     guesses = new Guesses(tasks, store, memory.cache());
     unawaited = new BackgroundWarmUp(tasks, store, rims, guesses, latest, this::ownKeys);
-    indexes =
-        new StoredIndexes(new CacheFiles(home.resolve("indexes"), BuildFingerprint.get()), memory);
-    rollups =
-        new StoredRollups(
-            new CacheFiles(home.resolve("rollups"), BuildFingerprint.get()), memory.cache());
+    files = new DerivedFiles(home, store, memory, tasks.rims());
     store.afterMerging(prebuilder::afterMerging);
   }
 
@@ -182,16 +172,9 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     return rims.version();
   }
 
-  /** To be called now and then: writes indexes and rollups, and deletes obsolete ones. */
+  /** To be called about every 15 s: brings the {@link DerivedFiles} up to date. */
   public void saveIndexes() {
-    try (SegmentRefs refs = store.newRefs()) {
-      List<SegmentFile> segments = refs.all();
-      // A store that has been closed lists no segments, though they are still on the disk.
-      if (!closed) {
-        indexes.save(segments);
-        rollups.save(segments, !isNew());
-      }
-    }
+    files.save(() -> !closed, !isNew());
   }
 
   private synchronized void inBackground(Runnable first) {
@@ -213,7 +196,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private void afterRestart() {
     long began = System.nanoTime();
     try {
-      attempt("reading indexes", () -> loadIndexes(until(LIMIT, this::requireOpen)));
+      attempt("reading indexes", () -> files.load(latest, until(LIMIT, this::requireOpen)));
       attempt("rehearsing", this::replayMirrors);
     } finally {
       tasks.slowStart().release(System.nanoTime());
@@ -228,15 +211,6 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     attempt(
         "warming up",
         () -> unawaited.glance(hasIndexed, isNew() && !joinsTraffic, this::requireOpen));
-  }
-
-  private void loadIndexes(Runnable checkpoint) {
-    long began = System.nanoTime();
-    try (SegmentRefs refs = store.newRefs()) {
-      rollups.load(refs.all());
-      int blocks = indexes.load(refs.all(), checkpoint);
-      LOG.info("read {} blocks of join indexes in {} ms", blocks, millisSince(began));
-    }
   }
 
   /** If no mirror is warm and has had queries, staying away from them would help nobody. */

@@ -2,6 +2,7 @@ package org.geoquilt.cluster.worker;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,8 @@ public final class RimCache {
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(10);
 
+  private static final Duration RESTORED_TIME = Duration.ofMinutes(2);
+
   /** A task waits this long for the changes. Then it asks the neighbours about those keys. */
   private static final Duration MOST_WAIT = Duration.ofSeconds(1);
 
@@ -62,6 +65,8 @@ public final class RimCache {
 
   /** It is null, and nothing is copied, until {@link #fetchBy} has been called. */
   private volatile RimSource source;
+
+  private volatile long restoredUntil = System.nanoTime();
 
   RimCache(
       SegmentStore store, Dispatcher dispatcher, DerivedDataCache cache, BackgroundBudget budget) {
@@ -107,16 +112,43 @@ public final class RimCache {
   }
 
   /**
-   * Copies a table's rows at some keys now, before any task has asked. Such guesses leave half of
-   * the room to the keys that tasks miss. The checkpoint may pause, or throw to stop.
+   * Copies a table's rows at some keys now, before any task has asked. Such guesses leave a quarter
+   * of the room to the keys that tasks miss. The checkpoint may pause, or throw to stop.
    */
   public void copyAhead(ChangeLog log, KeyRanges keys, Runnable checkpoint) {
-    long room = MOST_BYTES / 2 - bytes();
+    long room = MOST_BYTES / 4 * 3 - bytes();
     if (source != null && log.version() > log.floor() && !keys.isEmpty() && room > 0) {
       // A worker learns who its neighbours are only when it has to ask them.
       Layout _ = dispatcher.directory().refreshLayout();
       rimOf(log).copyAhead(log, keys, room, checkpoint);
     }
+  }
+
+  /** Returns a text that is equal only for the logs that one rim can serve, in any process. */
+  public static String historyOf(ChangeLog log) {
+    return new History(log).toString();
+  }
+
+  /** Returns the rims that have any keys, by their {@linkplain #historyOf histories}. */
+  public Map<String, Rim> byHistory() {
+    Map<String, Rim> rims = new HashMap<>();
+    tables.forEach((history, table) -> rims.put(history.toString(), table.current()));
+    rims.values().removeIf(rim -> rim.keys().isEmpty());
+    return rims;
+  }
+
+  /** Takes the rim that an earlier process had of a log's history. It may wait for neighbours. */
+  public void restore(ChangeLog log, Rim stored) {
+    if (source != null) {
+      restoredUntil = System.nanoTime() + RESTORED_TIME.toNanos();
+      Layout _ = dispatcher.directory().refreshLayout();
+      rimOf(log).restore(stored, log);
+    }
+  }
+
+  /** Whether the rims have lately come from files, and so are those that queries have needed. */
+  public boolean areJustRestored() {
+    return System.nanoTime() - restoredUntil < 0;
   }
 
   private TableRim rimOf(ChangeLog log) {

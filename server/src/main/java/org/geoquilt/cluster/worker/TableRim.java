@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.worker;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,11 @@ final class TableRim {
 
   /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
   private static final Duration REST = Duration.ofSeconds(30);
+
+  /** After a restart of everything, the neighbours come back within so many pauses. */
+  private static final int MOST_PAUSES_TO_RESTORE = 30;
+
+  private static final Duration RESTORING_PAUSE = Duration.ofMillis(500);
 
   /** The workers that hold other keys. */
   interface Source {
@@ -106,6 +112,34 @@ final class TableRim {
     this.room = room;
     newestLog = log.withPending(List.of());
     rim = new AtomicReference<>(Rim.empty(log.version()));
+  }
+
+  Rim current() {
+    return rim.get();
+  }
+
+  /**
+   * Takes an earlier process's rim, once that has caught up with a log. It waits a while for the
+   * neighbours, since keys that were lost and copied again would cost the rim its join indexes.
+   */
+  void restore(Rim stored, ChangeLog log) {
+    hear(log);
+    growing.lock();
+    try {
+      Rim caughtUp = advanced(stored, newestLog());
+      for (int pause = 0;
+          pause < MOST_PAUSES_TO_RESTORE
+              && !source.neighbours(stored.keys().minus(caughtUp.keys())).isEmpty();
+          pause++) {
+        Uninterruptibles.sleepUninterruptibly(RESTORING_PAUSE);
+        caughtUp = advanced(stored, newestLog());
+      }
+      Rim restored = caughtUp;
+      update(_ -> advanced(restored, newestLog()));
+      LOG.info("the rim of table {} has {} KiB from its files", storage, bytes() >> 10);
+    } finally {
+      growing.unlock();
+    }
   }
 
   List<SegmentFile> rows() {
