@@ -218,9 +218,13 @@ final class AdmissionQueue {
    */
   private boolean mayStandAside(GatewayScope query) {
     boolean isHurried = query.timeLimits().waitOnWorkers().compareTo(LONG_QUEUE) < 0;
-    return !(isHurried && leastPlaces < PLACES)
+    return !(isHurried && isOfWideQueries())
         && query.hasTaskOlderThan(STRAGGLING)
         && !query.awaitsManyRegions();
+  }
+
+  private boolean isOfWideQueries() {
+    return leastPlaces < PLACES;
   }
 
   private void freePlaces(long now) {
@@ -275,7 +279,7 @@ final class AdmissionQueue {
 
   private boolean hasRoom(UserQueue user) {
     boolean tight = user.queued.firstEntry().getKey().memory().isTight();
-    if (!tight && user.running.size() < mostOfOneUser) {
+    if (!tight && isBelowItsLimit(user)) {
       return true;
     }
     user.running.removeIf(GatewayScope::isUnattended);
@@ -284,7 +288,14 @@ final class AdmissionQueue {
             .map(GatewayScope::memory)
             .filter(each -> each.reserved() > each.limit() / LARGE_PER_BUDGET)
             .count();
-    return user.running.size() < mostOfOneUser && !(tight && large >= MOST_LARGE);
+    return isBelowItsLimit(user) && !(tight && large >= MOST_LARGE);
+  }
+
+  /** Windows that stand aside do not count, since the user's next ones may lie elsewhere. */
+  private boolean isBelowItsLimit(UserQueue user) {
+    return user.running.size() < mostOfOneUser
+        || (!isOfWideQueries()
+            && Sets.difference(user.running, aside.keySet()).size() < mostOfOneUser);
   }
 
   private static SqlException overloaded(GatewayScope query, UserQueue user, Duration limit) {

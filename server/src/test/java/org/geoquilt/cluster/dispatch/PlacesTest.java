@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.geoquilt.cluster.gateway.Admission;
 import org.geoquilt.cluster.gateway.GatewayScope;
 import org.geoquilt.geometry.KeyRanges;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,7 @@ class PlacesTest {
     KeyRanges slowTile = KeyRanges.of(ScriptedWorkers.CELLS.getFirst());
     CountDownLatch ended = new CountDownLatch(1);
     try (ScriptedWorkers workers = new ScriptedWorkers(directory)) {
+      workers.admission = new Admission(wide ? 2 * PLACES : PLACES);
       workers.scripts.put(name(0), (_, _) -> Uninterruptibles.awaitUninterruptibly(ended));
       List<GatewayScope> queries = Stream.generate(workers::newQuery).limit(2 * PLACES).toList();
       Runnable sendAll =
