@@ -1,0 +1,14 @@
+# A cluster that was starting refused thousands of queries
+
+**Found by** two runs on 96 machines, in which everything lost power under Peak. 9,649 and 9,072 queries got 53000. A review of the code had predicted it.
+
+**Cause.** A gateway forecast a new query's wait from the pace of its queue, once the first in it had waited 10 s. It did so even if no query had got a turn, and a cold cluster's pace says nothing of its next minute.
+A queued query was also refused after as little as half of its `statement_timeout`.
+
+**Fix.** The door refuses only in an overload that has lasted. The user's queue must not have been empty for twice the wait that the query can bear, and for 10 s. And the pace must rest on as many turns as that user has queries running.
+A query can bear its `queue_timeout`, half of its `statement_timeout`, or 80 s if it has neither. Once queued, it fails only at its own timeout. The mean time of a run is no longer kept.
+
+**Cost.** In the first 10 s of an overload, or for twice their timeout, hurried queries wait out their limit and hold their connections. Some start just before their `statement_timeout` and are cancelled with 57014.
+A cluster that stays cold for over 160 s would still refuse queries that have no limit.
+
+**Tests.** In `AdmissionTest`, `testSlowStartRefusesNobody`, `testQueueThatHasNotMovedRefusesNobody`, `testQueuedQueryIsNotRefusedBeforeItsStatementTimeout` and the two of a lasting overload failed without the fix.
