@@ -98,7 +98,7 @@ final class MatchSlots {
       Arrays.fill(slots, 0, count, 0);
       return numbering.number(slots, 1);
     }
-    return numbering.number(slots, count);
+    return numbering.numberBelow((int) bound, slots, count);
   }
 
   /** Returns the position among the offsets of a slot's first point. */

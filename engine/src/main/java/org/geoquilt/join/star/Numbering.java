@@ -2,6 +2,7 @@ package org.geoquilt.join.star;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
  * Numbers equal keys alike, from 0 and in the order of their first rows. Its table is a cache with
@@ -11,6 +12,11 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 final class Numbering {
   private static final int TABLE_BITS = 13;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private static final char NO_NUMBER = Character.MAX_VALUE;
+
+  /** Clearing so many places of the table costs less than checking one row's key. */
+  private static final int PLACES_A_ROW = 16;
 
   /** An entry may be left from any earlier call, so each is checked against its number's key. */
   private final char[] table = new char[1 << TABLE_BITS];
@@ -32,6 +38,27 @@ final class Numbering {
         number = size++;
         table[place] = (char) number;
         known[number] = code;
+        firstRows[number] = row;
+      }
+      codes[row] = number;
+    }
+    return size;
+  }
+
+  /** Does the same for codes from 0 to below a bound. Few such codes need no keys in the table. */
+  int numberBelow(int bound, int[] codes, int count) {
+    if (bound > Math.min(table.length, (long) PLACES_A_ROW * count)) {
+      return number(codes, count);
+    }
+    makeRoom(count);
+    char[] numbers = table;
+    Arrays.fill(numbers, 0, bound, NO_NUMBER);
+    int size = 0;
+    for (int row = 0; row < count; row++) {
+      int number = numbers[codes[row]];
+      if (number == NO_NUMBER) {
+        number = size++;
+        numbers[codes[row]] = (char) number;
         firstRows[number] = row;
       }
       codes[row] = number;

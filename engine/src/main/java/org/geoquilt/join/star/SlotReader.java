@@ -59,6 +59,16 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       return values;
     }
 
+    /** Adds the first numbers, each plus a base. Only a loop over one array is vectorised. */
+    void addAll(int[] numbers, int count, int base) {
+      int at = size;
+      int[] all = grown(count);
+      System.arraycopy(numbers, 0, all, at, count);
+      for (int i = at; i < at + count; i++) {
+        all[i] += base;
+      }
+    }
+
     int[] drain() {
       int[] all = Arrays.copyOf(values, size);
       size = 0;
@@ -153,13 +163,8 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       }
       return;
     }
-    int at = buffers.rows.size;
-    int[] rows = buffers.rows.grown(count);
-    int[] slots = buffers.slots.grown(count);
-    for (int i = 0; i < count; i++) {
-      rows[at + i] = first + offsets[i];
-      slots[at + i] = firstSlot + ofBlock[i];
-    }
+    buffers.rows.addAll(offsets, count, first);
+    buffers.slots.addAll(ofBlock, count, firstSlot);
   }
 
   private SlottedPoints drain() {

@@ -21,6 +21,14 @@ final class GroupRuns {
   /** The mean is not judged on fewer runs than this. */
   private static final int TRIAL_RUNS = 16;
 
+  /**
+   * The end of each run is a mispredicted branch. So after a short run, a stretch of rows is
+   * compared without branches.
+   */
+  private static final int SHORT_RUN = 24;
+
+  private static final int STRETCH = 64;
+
   private final int[] bounds;
   private final int[] groups;
   private final int count;
@@ -39,19 +47,25 @@ final class GroupRuns {
 
   /** Finds the runs in each row's group, unless they are too short to pay. */
   static GroupRuns of(int[] groupOfRow) {
-    IntArrayList bounds = IntArrayList.of(0);
-    for (int row = 0; row < groupOfRow.length && bounds != null; ) {
-      row = RowNumbers.runEnd(groupOfRow, row, groupOfRow.length);
-      bounds.add(row);
-      bounds = bounds.size() > TRIAL_RUNS + row / LEAST_MEAN_LENGTH ? null : bounds;
+    int rows = groupOfRow.length;
+    int[] bounds = new int[Math.min(rows, TRIAL_RUNS + rows / LEAST_MEAN_LENGTH + STRETCH) + 2];
+    int count = Math.min(rows, 1);
+    int row = 1;
+    while (row < rows && count <= TRIAL_RUNS + row / LEAST_MEAN_LENGTH) {
+      int change = RowNumbers.runEnd(groupOfRow, row - 1, rows);
+      int end = Math.min(rows, change + (change - row < SHORT_RUN ? STRETCH : 1));
+      for (row = change; row < end; row++) {
+        int difference = groupOfRow[row] ^ groupOfRow[row - 1];
+        bounds[count] = row;
+        count += (difference | -difference) >>> (Integer.SIZE - 1);
+      }
     }
+    bounds[count] = rows;
     GroupRuns runs =
-        bounds == null
+        count > TRIAL_RUNS + Math.min(row, rows) / LEAST_MEAN_LENGTH
             ? new GroupRuns(null, null, 0)
             : new GroupRuns(
-                bounds.elements(),
-                RowNumbers.take(groupOfRow, Arrays.copyOf(bounds.elements(), bounds.size() - 1)),
-                bounds.size() - 1);
+                bounds, RowNumbers.take(groupOfRow, Arrays.copyOf(bounds, count)), count);
     runs.groupOfRow = groupOfRow;
     return runs;
   }
