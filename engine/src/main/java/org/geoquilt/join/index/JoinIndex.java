@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.geoquilt.data.vector.RowNumbers;
 import org.geoquilt.geometry.Box;
 import org.geoquilt.geometry.KeyRanges;
@@ -87,6 +88,9 @@ public final class JoinIndex extends DerivedDataCache.Index {
   /** Whether a query has used it, or the one whose place it took. */
   volatile boolean asked;
 
+  /** The {@link System#nanoTime} at which a query last used this very index, or 0. */
+  private volatile long usedAt;
+
   /** Of the last block that was built; the next will be much like it. */
   private int blockBytes = JoinIndexBlock.NONE.bytes();
 
@@ -154,7 +158,19 @@ public final class JoinIndex extends DerivedDataCache.Index {
     JoinIndex index = of(probes.segment, shapes, new Kind(where, pairs), context.memory().cache());
     index.summaries.beginTask();
     index.asked = true;
+    index.usedAt = System.nanoTime();
     return new Lookup(index, probes, shapes, context);
+  }
+
+  /** Whether a query has used it, and the time of the last use passes a test. */
+  boolean wasUsed(LongPredicate when) {
+    long last = usedAt;
+    return last != 0 && when.test(last);
+  }
+
+  /** Returns the blocks that may have pairs, ascending. */
+  int[] candidates() {
+    return candidates.stream().toArray();
   }
 
   /** Returns null unless the block is on the heap. */

@@ -162,7 +162,7 @@ public final class JoinIndexPrebuild {
         && shapes.ownRows() < JoinIndex.FEW_SHAPES;
   }
 
-  private static boolean areAlike(Segment one, Segment other) {
+  static boolean areAlike(Segment one, Segment other) {
     return one.onlyPoints() == other.onlyPoints() && one.srids().equals(other.srids());
   }
 

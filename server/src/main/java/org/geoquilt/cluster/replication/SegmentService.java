@@ -190,7 +190,7 @@ public final class SegmentService implements AutoCloseable {
   private Inventory store(IncomingCall<SegmentProtocol.Chunk, Inventory> call) {
     long part = call.next().part();
     store.add(part, SegmentProtocol.receiving(call::next));
-
+    warmUp.received(part);
     return store.inventoryOf(part);
   }
 

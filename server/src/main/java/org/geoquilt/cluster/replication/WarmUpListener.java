@@ -11,6 +11,9 @@ import org.geoquilt.geometry.KeyRanges;
 public interface WarmUpListener {
   WarmUpListener NONE = new WarmUpListener() {};
 
+  /** A load's part has been stored, and its commit is waiting. */
+  default void received(long part) {}
+
   /** The rows of a bulk load have been merged, and its client is waiting for their indexes. */
   default void loaded(Runnable checkpoint) {}
 

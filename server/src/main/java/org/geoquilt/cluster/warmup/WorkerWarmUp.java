@@ -98,6 +98,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
   private final RpcClient rpc;
   private final Supplier<Snapshot> latest;
   private final IndexPrebuilder prebuilder;
+  private final LateLoadIndexer lateLoads;
   private final RimPrefetch rims;
   private final Guesses guesses;
   private final BackgroundWarmUp unawaited;
@@ -125,6 +126,8 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     this.rpc = rpc;
     this.latest = latest;
     prebuilder = new IndexPrebuilder(worker, store, memory.cache(), latest, tasks.rims()::segments);
+    lateLoads =
+        new LateLoadIndexer(store, memory.cache(), tasks.rims()::segments, System::nanoTime);
     rims = new RimPrefetch(store, tasks.rims(), memory.cache());
     guesses = new Guesses(tasks, store, memory.cache());
     unawaited = new BackgroundWarmUp(tasks, store, rims, guesses, latest, this::ownKeys);
@@ -236,6 +239,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     prebuilder.buildAll(latest.get(), checkpoint);
     attempt("copying rims", () -> rims.run(latest.get(), KeyRanges.ALL, checkpoint));
     replay(plans, latest, ownKeys(latest.get()), checkpoint);
+  }
+
+  @Override
+  public void received(long part) {
+    lateLoads.index(part, tasks.background().throttle());
   }
 
   @Override
