@@ -16,9 +16,11 @@ public record KeyRanges(long[] bounds) {
   public static final KeyRanges NONE = new KeyRanges(new long[0]);
   public static final KeyRanges ALL = of(Cell.ROOT);
 
-  private interface Rule {
-    boolean keeps(boolean inLeft, boolean inRight);
-  }
+  /** The bits of a truth table, which says which keys of two sets an operation keeps. */
+  private static final int ONLY_RIGHT = 1 << 1;
+
+  private static final int ONLY_LEFT = 1 << 2;
+  private static final int BOTH = 1 << 3;
 
   public KeyRanges {
     for (int i = 1; i < bounds.length; i++) {
@@ -160,35 +162,43 @@ public record KeyRanges(long[] bounds) {
   }
 
   public KeyRanges union(KeyRanges other) {
-    return combine(other, (left, right) -> left || right);
+    return combine(other, ONLY_LEFT | ONLY_RIGHT | BOTH);
   }
 
   public KeyRanges intersection(KeyRanges other) {
-    return combine(other, (left, right) -> left && right);
+    return combine(other, BOTH);
   }
 
   public KeyRanges minus(KeyRanges other) {
-    return combine(other, (left, right) -> left && !right);
+    return combine(other, ONLY_LEFT);
   }
 
-  private KeyRanges combine(KeyRanges other, Rule rule) {
+  /** Merges the bounds with no branch on them, since each task combines hundreds. */
+  private KeyRanges combine(KeyRanges other, int kept) {
     if (other.isEmpty() || equals(other)) {
-      return rule.keeps(true, !other.isEmpty()) ? this : NONE;
+      return (kept & (other.isEmpty() ? ONLY_LEFT : BOTH)) != 0 ? this : NONE;
     }
-    LongArrayList result = new LongArrayList();
+    long[] theirs = other.bounds;
+    long[] result = new long[bounds.length + theirs.length];
+    int size = 0;
     int left = 0;
     int right = 0;
-    while (left < bounds.length || right < other.bounds.length) {
-      long nextLeft = left < bounds.length ? bounds[left] : Long.MAX_VALUE;
-      long nextRight = right < other.bounds.length ? other.bounds[right] : Long.MAX_VALUE;
-      long key = Math.min(nextLeft, nextRight);
-      left += nextLeft == key ? 1 : 0;
-      right += nextRight == key ? 1 : 0;
-      if (rule.keeps(left % 2 == 1, right % 2 == 1) != (result.size() % 2 == 1)) {
-        result.add(key);
-      }
+    while (left < bounds.length && right < theirs.length) {
+      long key = Math.min(bounds[left], theirs[right]);
+      left += bounds[left] == key ? 1 : 0;
+      right += theirs[right] == key ? 1 : 0;
+      result[size] = key;
+      size += ((kept >>> (2 * (left & 1) + (right & 1))) ^ size) & 1;
     }
-    return new KeyRanges(result.toLongArray());
+    int lefts = (kept & ONLY_LEFT) == 0 ? 0 : bounds.length - left;
+    int rights = (kept & ONLY_RIGHT) == 0 ? 0 : theirs.length - right;
+    System.arraycopy(bounds, left, result, size, lefts);
+    System.arraycopy(theirs, right, result, size, rights);
+    size += lefts + rights;
+    if (Arrays.equals(result, 0, size, bounds, 0, bounds.length)) {
+      return this;
+    }
+    return size == 0 ? NONE : new KeyRanges(Arrays.copyOf(result, size));
   }
 
   /** With all the other slices of each place that has any here. */

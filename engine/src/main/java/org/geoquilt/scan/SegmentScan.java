@@ -68,6 +68,9 @@ public sealed class SegmentScan permits SecondaryScan {
   /** Of a segment of points, the only rows that are read; null for all. */
   private final RowRanges only;
 
+  /** Null until somebody asks. A join does so for each batch. */
+  private Boolean speaksForItsCoverage;
+
   private SegmentFilter filter;
   private long[] bitmap;
   private int[] selected;
@@ -207,8 +210,12 @@ public sealed class SegmentScan permits SecondaryScan {
    * segments overlap, as they may around a move.
    */
   public boolean speaksForItsCoverage() {
-    return ranges.contains(segment.coverage())
-        || ranges.contains(segment.coverage().intersection(table.view.held()));
+    if (speaksForItsCoverage == null) {
+      speaksForItsCoverage =
+          ranges.contains(segment.coverage())
+              || ranges.contains(segment.coverage().intersection(table.view.held()));
+    }
+    return speaksForItsCoverage;
   }
 
   /** The scan's columns, of which nothing is read yet. */

@@ -2,12 +2,12 @@ package org.geoquilt.operator.aggregate;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.geoquilt.data.type.Type;
 import org.geoquilt.data.vector.LongVector;
 import org.geoquilt.data.vector.Vector;
+import org.geoquilt.operator.aggregate.PackedValues.Bitmap;
 
 /**
  * Deferred deduplication: counts each group's distinct integers, where the states of {@link
@@ -105,10 +105,7 @@ final class MergedDistinctCount implements Accumulator {
   private int dropRepeats(int group) {
     int size = sizes[group];
     if (size > 1 && !distinct[group]) {
-      size =
-          size <= FEW_VALUES
-              ? sortAndDropRepeats(group)
-              : filter(group, newSetFor(values[group], size));
+      size = size <= FEW_VALUES ? sortAndDropRepeats(group) : dropRepeatsOfMany(group);
       distinct[group] = true;
     }
     return size;
@@ -140,8 +137,10 @@ final class MergedDistinctCount implements Accumulator {
     return kept;
   }
 
-  /** An empty set, as the function that adds one of these values and says whether it was new. */
-  private static LongPredicate newSetFor(long[] all, int size) {
+  /** Values that lie close together come out in order, which spares their state a sort. */
+  private int dropRepeatsOfMany(int group) {
+    long[] all = values[group];
+    int size = sizes[group];
     long least = all[0];
     long greatest = all[0];
     for (int i = 1; i < size; i++) {
@@ -150,15 +149,15 @@ final class MergedDistinctCount implements Accumulator {
     }
     long mostBits = Math.min(Integer.MAX_VALUE, (long) BITS_PER_VALUE * size);
     if (Long.compareUnsigned(greatest - least, mostBits) >= 0) {
-      return new LongOpenHashSet(size)::add;
+      return filter(group, new LongOpenHashSet(size)::add);
     }
-    long first = least;
-    BitSet seen = new BitSet((int) (greatest - least) + 1);
-    return value -> {
-      boolean isNew = !seen.get((int) (value - first));
-      seen.set((int) (value - first));
-      return isNew;
-    };
+    long firstWord = least >> 6;
+    long[] words = new long[(int) ((greatest >> 6) - firstWord) + 1];
+    for (int i = 0; i < size; i++) {
+      words[(int) ((all[i] >> 6) - firstWord)] |= 1L << all[i];
+    }
+    sizes[group] = new Bitmap(firstWord, words).copyTo(all);
+    return sizes[group];
   }
 
   @Override

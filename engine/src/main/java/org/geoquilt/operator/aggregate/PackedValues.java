@@ -61,12 +61,19 @@ final class PackedValues {
 
     long[] values() {
       long[] values = new long[count()];
-      for (int word = 0, next = 0; word < words.length; word++) {
+      copyTo(values);
+      return values;
+    }
+
+    /** Writes the values in ascending order, and returns their number. */
+    int copyTo(long[] values) {
+      int next = 0;
+      for (int word = 0; word < words.length; word++) {
         for (long bits = words[word]; bits != 0; bits &= bits - 1) {
           values[next++] = (firstWord + word) * Long.SIZE + Long.numberOfTrailingZeros(bits);
         }
       }
-      return values;
+      return next;
     }
   }
 
