@@ -66,8 +66,11 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
     } else if (collectsConcurrently) {
       // With its own sizes, G1 marks the heap every few seconds, and costs an eighth more CPU.
       options.add("-Xms" + heap);
-      options.add("-XX:MaxNewSize=" + heap.mebibytes() * 4 / 15 + "m");
+      options.add("-Xmn" + heap.mebibytes() / 7 + "m");
       options.add("-XX:G1HeapRegionSize=16m");
+      // A wide query waits for any of its workers' pauses. What outlives a task is cached for long,
+      // so it is copied twice and not fifteen times. See journal/a-worker-that-does-not-age.md.
+      options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:MaxGCPauseMillis=20"));
     } else {
       options.add(startingHeap());
     }
