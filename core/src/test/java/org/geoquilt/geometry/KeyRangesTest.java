@@ -10,7 +10,8 @@ class KeyRangesTest {
   /** Returns the keys whose bits are set. */
   private static KeyRanges ofBits(long bits) {
     long changes = bits ^ (bits << 1);
-    return new KeyRanges(LongStream.range(0, 64).filter(key -> (changes >>> key & 1) == 1).toArray());
+    return new KeyRanges(
+        LongStream.range(0, 64).filter(key -> (changes >>> key & 1) == 1).toArray());
   }
 
   private static long randomBits(Random random) {

@@ -44,7 +44,8 @@ class GroupRunsTest {
 
     GroupRuns runs = GroupRuns.of(groups);
 
-    assertThat(IntStream.range(0, runs.count()).map(run -> runs.end(run) - runs.start(run)).toArray())
+    assertThat(
+            IntStream.range(0, runs.count()).map(run -> runs.end(run) - runs.start(run)).toArray())
         .isEqualTo(lengths);
   }
 }

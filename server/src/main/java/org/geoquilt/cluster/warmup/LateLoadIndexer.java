@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Indexes a load of middling size before it commits, for the joins that queries are running on its
  * table. Otherwise the first queries after the commit would build those indexes on all workers at
  * once, and all others would wait behind them. The catalog does not know the part yet, so segments
- * with the same columns stand for its table. Thread-safe. See journal/a-worker-that-does-not-age.md.
+ * with the same columns stand for its table. Thread-safe. See
+ * journal/a-worker-that-does-not-age.md.
  */
 final class LateLoadIndexer {
   /** A query indexes fewer rows in a few milliseconds. */
@@ -57,7 +58,10 @@ final class LateLoadIndexer {
 
   /** The clock is {@link System#nanoTime}, but in tests. */
   LateLoadIndexer(
-      SegmentStore store, DerivedDataCache cache, Supplier<List<Segment>> rims, LongSupplier clock) {
+      SegmentStore store,
+      DerivedDataCache cache,
+      Supplier<List<Segment>> rims,
+      LongSupplier clock) {
     this.store = store;
     this.cache = cache;
     this.rims = rims;

@@ -7,32 +7,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.geoquilt.data.type.Type;
-import org.geoquilt.plan.PlanBuilder;
-import org.geoquilt.storage.SegmentSchema;
-import org.geoquilt.storage.LayerHeader;
-import org.geoquilt.data.type.StoredColumnIds;
-import org.geoquilt.storage.write.PartSorter;
-import org.geoquilt.storage.disk.Volume;
-import org.geoquilt.tiling.sampling.Sampler;
-import org.geoquilt.data.vector.Batch;
-import org.geoquilt.data.vector.RowNumbers;
-import org.geoquilt.data.vector.Vector;
-import org.geoquilt.geometry.KeyRanges;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.catalog.Snapshot;
+import org.geoquilt.data.type.StoredColumnIds;
+import org.geoquilt.data.type.Type;
+import org.geoquilt.data.vector.Batch;
+import org.geoquilt.data.vector.RowNumbers;
+import org.geoquilt.data.vector.Vector;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.geometry.PointTree.Where;
 import org.geoquilt.join.index.JoinIndex;
 import org.geoquilt.join.index.JoinIndexBlock;
 import org.geoquilt.operator.memory.DerivedDataCache;
 import org.geoquilt.optimizer.distribution.ScatteredCluster;
+import org.geoquilt.plan.PlanBuilder;
 import org.geoquilt.scan.StoredColumn;
+import org.geoquilt.storage.LayerHeader;
 import org.geoquilt.storage.Segment;
+import org.geoquilt.storage.SegmentSchema;
+import org.geoquilt.storage.disk.Volume;
 import org.geoquilt.storage.store.SegmentRefs;
 import org.geoquilt.storage.store.SegmentStore;
+import org.geoquilt.storage.write.PartSorter;
 import org.geoquilt.tiling.Layout;
+import org.geoquilt.tiling.sampling.Sampler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,8 @@ class LateLoadIndexerTest {
   }
 
   private JoinIndex.Lookup join(long probes, long shapes, ScatteredCluster cluster) {
-    StoredColumn column = new StoredColumn(null, segment(probes), WarmUpTables.GEOMETRY, new int[0]);
+    StoredColumn column =
+        new StoredColumn(null, segment(probes), WarmUpTables.GEOMETRY, new int[0]);
     return JoinIndex.use(
         column, segment(shapes), Where.ANYWHERE, JoinIndex.Pairs.COVERED, cluster.gateway());
   }
