@@ -397,56 +397,13 @@ public final class LayerCompactor {
 
   private Optional<MergePlan> choose(
       TableLayers table, TableCheckpoint checkpoint, MergePolicy policy) {
-    ChangeLog log = checkpoint.log();
     long busyThrough = merging.busyThrough(table);
     long mostBytes =
         Math.min(
             policy.mostBytes(),
             rests.getOrDefault(table.storage, new Rest(0, Long.MAX_VALUE)).mostBytes);
-    LayerMap map = set.map(log, false);
-    KeyRanges whole = KeyRanges.ALL.minus(map.unlayered(KeyRanges.ALL));
-    List<Layer> slices =
-        map.cover(whole, log.floor(), log.version()).slices().stream()
-            .filter(slice -> slice.through() > busyThrough)
-            .toList();
-    if (slices.stream().anyMatch(slice -> slice.from() < busyThrough)) {
-      return Optional.empty();
-    }
-    VersionHorizon horizon = checkpoint.horizon();
-    Function<Layer, MergePlan> rewriting = layer -> MergePlan.ofRows(log, layer, horizon, files);
-    Predicate<MergePlan> isAffordable = plan -> plan.bytes(files) <= mostBytes;
-    List<Layer> sound =
-        table.synced.stream()
-            .filter(
-                layer ->
-                    layer.from() >= Math.max(log.floor(), busyThrough)
-                        && layer.through() <= log.version()
-                        && layer.held(files::coverage).equals(layer))
-            .toList();
-    boolean purges =
-        busyThrough == 0 && policy.isWorthPurging(slices, horizon.pinned(), files::size);
-    return sound.stream()
-        .flatMap(layer -> MergePlan.ofArchives(log, layer, horizon, files).stream())
-        .filter(isAffordable)
-        .findFirst()
-        .or(
-            () ->
-                purges
-                    ? Optional.of(rewriting.apply(Layer.joining(slices))).filter(isAffordable)
-                    : Optional.empty())
-        .or(() -> policy.upTo(mostBytes).choose(slices, files::size).map(rewriting))
-        .or(
-            () ->
-                sound.stream()
-                    .filter(
-                        layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus(table)))
-                    .map(rewriting)
-                    .filter(isAffordable)
-                    .findFirst())
-        .or(
-            () ->
-                MergePolicy.chooseBlank(slices, files::size)
-                    .map(layer -> MergePlan.unchanged(log, layer)));
+    return new MergeChoice(table, checkpoint, set.map(checkpoint.log(), false), files)
+        .choose(policy, mostBytes, busyThrough, keepsSurplus(table));
   }
 
   private boolean keepsSurplus(TableLayers table) {
