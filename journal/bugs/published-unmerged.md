@@ -11,7 +11,8 @@ On 96 workers the first 110 s had missed by far. In both runs, "merging and publ
 
 We had blamed missing rims and rollups for the first minute, and had [mended those](../first-seconds.md). Six workers with small shares merge within the minute, so no trial on one machine showed this.
 
-**The fix.** The limit is a minute and 30 µs for each row of a worker's share, which is six minutes in production. The wait still ends as soon as all live workers have merged.
-A merge that outlasts even that is still made twice.
+**The first fix** was a limit of a minute and 30 µs for each row of a worker's share. In a second load on the same 400 machines, the wait took 259 s, and the collapse did not recur. But a merge that outlasted even that was still made twice.
 
-**The test.** `ControlClientTest` only holds the limit. In a second load on the same 400 machines, the wait took 259 s, and the collapse did not recur.
+**The fix.** The wait [follows the merges' progress](../settled-loads.md), a table gets the segment of a merge that began before the append, and a merge of many large segments does not give way.
+
+**The tests** are `AppendDuringMergeTest`, `LoadSettlingTest` and `ProgressWatchTest`.
