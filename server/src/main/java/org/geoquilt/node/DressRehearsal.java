@@ -142,13 +142,17 @@ public final class DressRehearsal {
 
   /** Returns false if this node does not rehearse. */
   private boolean awaitCue() {
+    boolean returns = demand.hasLargeTables.getAsBoolean();
+    if (returns) {
+      CompilerPriority.lowerOnSmallNode();
+    }
     Cue cue = Cue.valueOf(System.getProperty(CUE_PROPERTY, Cue.START.name()));
     if (cue == Cue.NEVER
         || Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
         || Boolean.getBoolean(WorkerWarmUp.SKIP_PROPERTY)) {
       return false;
     }
-    if (demand.hasLargeTables.getAsBoolean()) {
+    if (returns) {
       pause(RETURN_OF_USERS);
     }
     do {

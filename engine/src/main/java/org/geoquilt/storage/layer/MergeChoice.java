@@ -56,8 +56,7 @@ record MergeChoice(TableLayers table, TableCheckpoint checkpoint, LayerMap map, 
         .or(
             () ->
                 sound.stream()
-                    .filter(
-                        layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus))
+                    .filter(layer -> MergePolicy.isWorthShrinking(layer, files, keepsSurplus))
                     .map(rewriting)
                     .filter(isAffordable)
                     .findFirst())
