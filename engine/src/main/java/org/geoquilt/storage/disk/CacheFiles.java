@@ -1,5 +1,11 @@
 package org.geoquilt.storage.disk;
 
+import java.io.InputStream;
+import java.io.EOFException;
+import java.io.DataInputStream;
+import java.io.DataInput;
+import java.io.BufferedInputStream;
+import java.util.zip.CRC32C;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -140,32 +146,54 @@ public final class CacheFiles {
    */
   public boolean read(String name, Consumer<byte[]> reader) {
     try (DiskFile file = volume.disk().open(pathOf(name), READ)) {
+      DataInput input = buffered(file, Files.size(pathOf(name)));
       long position = 0;
-      byte[] bytes = recordAt(file, name, position);
+      byte[] bytes = recordAt(input, name, position);
       while (bytes.length > 0) {
         reader.accept(bytes);
         position += FRAME_BYTES + bytes.length;
-        bytes = recordAt(file, name, position);
+        bytes = recordAt(input, name, position);
       }
       return true;
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException e) {
-      LOG.info("doing without {}: {}", pathOf(name), e.getMessage());
+      String why = e instanceof EOFException ? "it is cut short" : e.getMessage();
+      LOG.info("doing without {}: {}", pathOf(name), why);
       delete(name);
       return false;
     }
   }
 
-  private byte[] recordAt(DiskFile file, String name, long position) throws IOException {
-    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES);
-    file.read(position, head);
-    int length = head.getInt(0);
+  /** Most records have a few kilobytes, and a call to the disk for each would cost most. */
+  private static DataInput buffered(DiskFile file, long size) {
+    InputStream pieces =
+        new InputStream() {
+          private long position;
+
+          @Override
+          public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+          }
+
+          @Override
+          public int read(byte[] into, int from, int most) throws IOException {
+            int count = (int) Math.min(most, size - position);
+            file.read(position, ByteBuffer.wrap(into, from, count).slice());
+            position += count;
+            return count == 0 && most > 0 ? -1 : count;
+          }
+        };
+    return new DataInputStream(new BufferedInputStream(pieces, PIECE_BYTES));
+  }
+
+  private byte[] recordAt(DataInput input, String name, long position) throws IOException {
+    int length = input.readInt();
     if (length >= 0 && length <= MOST_RECORD_BYTES) {
-      ByteBuffer rest = ByteBuffer.allocate(length + Long.BYTES);
-      file.read(position + Integer.BYTES, rest);
       byte[] bytes = new byte[length];
-      if (rest.get(0, bytes).getLong(length) == checksum(name, position, bytes)) {
+      input.readFully(bytes);
+      if (input.readLong() == checksum(name, position, bytes)) {
         return bytes;
       }
     }
@@ -173,11 +201,15 @@ public final class CacheFiles {
   }
 
   private long checksum(String name, long position, byte[] bytes) {
+    // A worker reads these files before any of its code is compiled, and this much is native.
+    CRC32C content = new CRC32C();
+    content.update(bytes);
     return Hashing.murmur3_128()
         .newHasher()
         .putString(build + "/" + name, UTF_8)
         .putLong(position)
-        .putBytes(bytes)
+        .putInt(bytes.length)
+        .putLong(content.getValue())
         .hash()
         .asLong();
   }
