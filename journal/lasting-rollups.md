@@ -64,6 +64,26 @@ The same worker and traffic, at 9310fdf6, with and without the directory `rollup
 What is left is compiling: the compilers took 11 to 14 s of each of these runs. Digests were 7% of the Java samples, and have since been shared among plans, which was not timed.
 **The gain in a move was not timed.** `RollupTest` shows only that no second build is needed.
 
+### Reading the files
+
+On 96 machines the thread that read the indexes got a tenth of its core, and took 3 to 6 s, and 11 to 33 s on four workers. Half of its samples were a checksum in Java and two calls to the disk for each record of 4 KB.
+With a native CRC and reads of 256 KiB, a new JVM reads 100 MB in 430, 370 and 330 ms of CPU, against 790, 670 and 600, by turns.
+
+## The first users of a new table
+
+No file helps after a load. There the scans that paid for rollups cost more than the builds did (about 1,500 samples against 1,180 on 96 machines), as the ski-rental rule has it.
+But that rule is for one who knows nothing of the future. Three tasks with the same plan, and no pause of 2 s between them, are a *rush*: more are sure to come, and the third builds at once.
+That holds only for segments of over two million rows, and for a plan's first 32 builds. The price is that a user who repeats a query quickly, and then stops, has waited for builds that nobody reads.
+
+The same worker, with compiled code and its indexes, got 67 queries a second for 10 s. A constant in five of the ten queries was changed for each run, so that their plans were new. One process ran both rules by turns, with a new seed for each pair. With all rollups built, such a run takes 1.4 s of CPU.
+
+| | the tasks' CPU, s | p99 of the wide queries, s |
+|---|--:|--:|
+| paying by scans | 4.8, 4.4, 4.0, 4.1 | 2.9, 2.9, 1.8, 1.5 |
+| with rushes | 4.6, 3.1, 3.1, 3.2 | 3.1, 1.2, 1.4, 1.3 |
+
+The first pair shows no gain; the code of the builds was probably still being compiled. What is left is mostly the builds themselves, and the workers of the 96 machines are slower than this one. So **2 s in the first minute after a load is not assured.**
+
 ## Builds and hedges
 
 A task that was cancelled lost its build, and the rollup's price doubled. A cold worker's tasks are the ones that lose to their hedges, so it might never get warm. A build now goes on for up to half a second after a cancellation, and no further one begins.

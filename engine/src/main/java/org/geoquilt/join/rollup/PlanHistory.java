@@ -1,6 +1,7 @@
 package org.geoquilt.join.rollup;
 
 import com.google.common.hash.HashCode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +31,14 @@ final class PlanHistory {
 
   private static final int MOST_SAVED_BUILDS = 64;
 
+  /** So many tasks, with no such pause between any two, are a rush. */
+  private static final int ASKS_OF_A_RUSH = 3;
+
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+
+  /** A rush pays for the first chunks only, and not for those that a feed keeps outdating. */
+  private static final int BUILDS_OF_A_RUSH = 32;
+
   /** A plan that a task takes, with its history. */
   record Choice(RollupPlan plan, PlanHistory history) {}
 
@@ -42,6 +51,11 @@ final class PlanHistory {
   private int built;
   private int tooLarge;
   private int unspentReads;
+
+  /** How many tasks have asked for the plan since the last pause, and when the last did. */
+  private int askedInARow;
+
+  private long askedAt = System.nanoTime();
 
   /**
    * Returns the first plan that recurs about as often as any, or null. So a filter is left out of
@@ -60,7 +74,7 @@ final class PlanHistory {
       RollupPlan plan = plans.next();
       PlanHistory history =
           cache.value(largest, new Key(plan.digest), () -> begin(plan, largest, cache), _ -> 0);
-      history.asked += history.asked < Integer.MAX_VALUE ? 1 : 0;
+      history.noteAsked(System.nanoTime());
       if (context.takesFastPath(history.asked > 1)
           && (best == null || history.isBetterThan(best.history))) {
         best = new Choice(plan, history);
@@ -115,6 +129,20 @@ final class PlanHistory {
 
   private boolean isBetterThan(PlanHistory earlier) {
     return tooLarge <= built && (earlier.tooLarge > earlier.built || asked / 2 > earlier.asked);
+  }
+
+  void noteAsked(long now) {
+    asked += asked < Integer.MAX_VALUE ? 1 : 0;
+    askedInARow = now - askedAt > PAUSE.toNanos() ? 1 : Math.min(askedInARow + 1, ASKS_OF_A_RUSH);
+    askedAt = now;
+  }
+
+  /**
+   * Whether tasks ask for a new plan in such quick succession that more are sure to come, as when
+   * the users come to a table that has just been loaded. Scans would then only delay its rollups.
+   */
+  boolean isInARush() {
+    return askedInARow == ASKS_OF_A_RUSH && built + tooLarge < BUILDS_OF_A_RUSH;
   }
 
   /** Hears of a build. The rollup is null if that has failed. */

@@ -229,17 +229,7 @@ public final class RollupReader implements AutoCloseable {
       lasting.recover(account, segment, chunk, key);
     }
     if (account.get() == null) {
-      int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
-      int search = Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
-      // Each value of a kept filter needs rollups of its own, so only one with many rows gets them.
-      boolean paysByRows = plan.keepsFilter && segment.onlyPoints();
-      int price = paysByRows ? search : PASSES_A_BUILD * pass;
-      int work = history.isInAHurry(paysByRows) ? price / PASSES_A_BUILD : paysByRows ? 0 : search;
-      if (mayBuild()) {
-        account.pay(work, price, () -> build(segment, rows, deleted), Rollup::heapBytes);
-      } else {
-        account.charge(work);
-      }
+      payTowards(account, segment, rows, deleted);
       account.awaitBuild();
     }
     Rollup rollup = account.get();
@@ -260,6 +250,29 @@ public final class RollupReader implements AutoCloseable {
       }
     }
     return rollup;
+  }
+
+  /** Pays for the scan that is to come, or builds the rollup if that is due. */
+  private void payTowards(
+      Amortized<Rollup> account, Segment segment, RowRanges rows, int[] deleted) {
+    int pass = Math.ceilDiv(rows.rows(), ROWS_A_UNIT);
+    int search = Math.ceilDiv(pass, FILTERED_ROWS_A_ROW);
+    // Each value of a kept filter needs rollups of its own, so only one with many rows gets them.
+    boolean paysByRows = plan.keepsFilter && segment.onlyPoints();
+    int price = paysByRows ? search : PASSES_A_BUILD * pass;
+    int work;
+    if (!paysByRows && segment.rows() > CHUNK_ROWS && history.isInARush()) {
+      work = price;
+    } else if (history.isInAHurry(paysByRows)) {
+      work = price / PASSES_A_BUILD;
+    } else {
+      work = paysByRows ? 0 : search;
+    }
+    if (mayBuild()) {
+      account.pay(work, price, () -> build(segment, rows, deleted), Rollup::heapBytes);
+    } else {
+      account.charge(work);
+    }
   }
 
   private boolean mayBuild() {
