@@ -61,10 +61,13 @@ final class ReadIndex {
     this.ask = ask;
   }
 
-  /** Lets a coordinator answer. */
+  /**
+   * Lets a coordinator answer. Every statement waits for that, so it must not queue behind the
+   * controller's surveys, which decode each worker's answer on a virtual thread.
+   */
   static void serve(Node node, QuorumRejoin own, int number, int ensembleSize) {
     node.server()
-        .serve(
+        .serveOnEventLoop(
             ASK,
             _ -> {
               // In this order: epochs only grow, so it had accepted no later one while in a quorum.

@@ -117,6 +117,15 @@ public final class RpcServer implements AutoCloseable {
     register(method, call -> call.beginWhenRequestsEnd(_ -> handler.accept(call.next(), call)));
   }
 
+  /**
+   * For a handler that takes microseconds and never waits. It runs on the event loop, so its caller
+   * does not queue behind virtual threads that keep all the carriers busy.
+   */
+  public <Q, A> void serveOnEventLoop(RpcMethod.Unary<Q, A> method, Function<Q, A> handler) {
+    register(
+        method, call -> call.beginWhenRequestsEnd(_ -> call.finish(handler.apply(call.next()))));
+  }
+
   private <Q, A> void add(RpcMethod<Q, A> method, Consumer<IncomingCall<Q, A>> handler) {
     register(
         method, call -> Thread.ofVirtual().name(method.name()).start(() -> handler.accept(call)));
