@@ -7,8 +7,7 @@ import java.time.Duration;
  * segment, so a feed's loads are gathered for an {@link #INTERVAL}. But waiting is useless once all
  * the writers are waiting, and their number is taken to be the most loads that were recently at the
  * committer at once. So a lone writer never waits, and nor do a few that each wait for their
- * answers. An epoch that outlasts the interval does not hold up the next. Many writers who work off
- * a backlog wait only half as long, once they are enough to fill their share of the pipeline.
+ * answers. An epoch that outlasts the interval does not hold up the next.
  */
 final class EpochPacing {
   /** A steady feed makes about 18 epochs a second. */
@@ -54,10 +53,8 @@ final class EpochPacing {
       return INTERVAL.toNanos();
     }
     int writers = Math.max(peak, previousPeak);
-    if (inFlight == 0 && waiting >= Math.min(writers, AMPLE_LOADS)) {
-      return 0;
-    }
-    boolean isBehind = writers > AMPLE_LOADS && waiting >= writers / MAX_IN_FLIGHT;
-    return Math.max(0, lastStart + INTERVAL.toNanos() / (isBehind ? 2 : 1) - now);
+    return inFlight == 0 && waiting >= Math.min(writers, AMPLE_LOADS)
+        ? 0
+        : Math.max(0, lastStart + INTERVAL.toNanos() - now);
   }
 }
