@@ -82,6 +82,21 @@ class RpcTest {
   }
 
   @Test
+  void testHandlerOnTheEventLoopNeedsNoCarrier() {
+    server.serveOnEventLoop(
+        NEXT,
+        count -> {
+          if (count.value() == 0) {
+            throw new SqlException(SqlState.DISK_FULL, "full");
+          }
+          return new Count(Thread.currentThread().isVirtual() ? -1 : count.value() + 1);
+        });
+
+    assertThatThrownBy(() -> client.call("peer", NEXT, new Count(0), LONG)).hasMessage("full");
+    assertThat(next("peer")).isEqualTo(new Count(2));
+  }
+
+  @Test
   void anErrorCrossesIntactAfterTheAnswersBeforeIt() {
     server.serve(
         DOWNLOAD,

@@ -186,8 +186,8 @@ public final class CommitSchedule {
 
   private void replicate(EpochRound round) {
     List<Runnable> steps =
-        round.lacksState()
-            ? List.of(round::replicate, round::readAhead)
+        round.admission().lacksState()
+            ? List.of(round::replicate, round.admission()::readAhead)
             : List.of(round::replicate);
     AtomicInteger unfinished = new AtomicInteger(steps.size());
     for (Runnable step : steps) {

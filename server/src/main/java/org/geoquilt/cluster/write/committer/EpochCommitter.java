@@ -195,7 +195,7 @@ public final class EpochCommitter {
   }
 
   private void noteOvertaken() {
-    unfinished.forEach(EpochRound::noteOvertaken);
+    unfinished.forEach(round -> round.admission().noteOvertaken());
     shared.commits().dropForecast();
   }
 

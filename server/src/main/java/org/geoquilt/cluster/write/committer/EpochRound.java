@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -17,7 +15,6 @@ import org.geoquilt.cluster.write.load.PutOffException;
 import org.geoquilt.cluster.write.load.ReplicatedParts;
 import org.geoquilt.cluster.write.load.SmallLoad;
 import org.geoquilt.cluster.write.load.SortSpace;
-import org.geoquilt.cluster.write.load.WriteSet;
 import org.geoquilt.cluster.write.quorum.EpochEvent;
 import org.geoquilt.cluster.write.quorum.QuorumWriter;
 import org.geoquilt.cluster.write.quorum.Stall;
@@ -28,7 +25,6 @@ import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.CatalogSpace;
 import org.geoquilt.metadata.CommitOutcome;
-import org.geoquilt.metadata.CommitState;
 import org.geoquilt.metadata.lease.Lease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The work of an {@link EpochCommitter} for one epoch: it admits loads, replicates and commits
  * them, and gives them their verdicts. No step fails. A load that is left without a verdict has not
  * committed, and is put off until a later epoch. One thread at a time takes its steps, but for
- * {@link #readAhead}.
+ * {@link EpochAdmission#readAhead}.
  */
 final class EpochRound {
   private static final Logger LOG = LoggerFactory.getLogger(EpochRound.class);
@@ -70,22 +66,10 @@ final class EpochRound {
   private final Map<Long, Submission> byTicket = new LinkedHashMap<>();
   private final EpochEvent event = new EpochEvent();
   private KeyRanges avoided = KeyRanges.NONE;
-  private List<SmallLoad> admitted = List.of();
-
-  /** The state against which the admitted loads were last checked. */
-  private CommitState checked;
-
-  /** Whether its loads were admitted by a forecast, and so without a look at their labels. */
-  private boolean isForecast;
-
-  /** A state that was read for the admitted loads, and which its commit tries first. */
-  private volatile Optional<CommitState> read = Optional.empty();
-
-  private int attempts;
+  private final EpochAdmission admission;
   private Lease lease;
   private boolean hasOpenedLease;
   private Epoch epoch;
-  private boolean isOvertaken;
   private boolean failed;
   private boolean hasMissedCatalog;
   private boolean hasStalled;
@@ -96,6 +80,7 @@ final class EpochRound {
   EpochRound(Shared shared, List<Submission> waiting, Stall stall) {
     this.shared = shared;
     catalog = shared.catalog();
+    admission = new EpochAdmission(shared, load -> byTicket.get(load).verdict);
     this.stall = stall;
     hasStalled = stall.exists();
     waiting.forEach(each -> byTicket.put(each.load.ticket().id(), each));
@@ -136,50 +121,12 @@ final class EpochRound {
     if (!loads.isEmpty()) {
       attempt(
           () -> {
-            if (!tryAdmitByForecast(loads, inFlight)) {
-              admitted = admit(loads, inFlight, readAfterSenders(loads));
-              read = Optional.of(checked);
-              shared.lacksCatalog().set(false);
-            }
+            admission.admitFirst(loads, inFlight);
             event.admit = event.lap();
-            if (!admitted.isEmpty()) {
+            if (!admitted().isEmpty()) {
               takeLease();
             }
           });
-    }
-  }
-
-  /** No load gets a verdict by a forecast, so the catalog is read if any seems unfit. */
-  private boolean tryAdmitByForecast(List<SmallLoad> loads, List<SmallLoad> inFlight) {
-    CommitState state = shared.commits().forecast(now()).orElse(null);
-    if (state == null
-        || !catalog.isNewestSeen(state.snapshot())
-        || !loads.stream()
-            .map(SmallLoad::ticket)
-            .allMatch(ticket -> state.seemsToFollow(ticket) && state.upholdsRights(ticket))) {
-      return false;
-    }
-    EpochValidator.Decision decision =
-        shared.validator().decideWithoutLabels(loads, inFlight, state.snapshot(), state.token());
-    isForecast = decision.rejected().isEmpty();
-    if (isForecast) {
-      admitted = decision.admitted();
-      checked = state;
-    }
-    return isForecast;
-  }
-
-  /** Whether {@link #readAhead} has anything to do. */
-  boolean lacksState() {
-    return isForecast && !failed && !admitted.isEmpty();
-  }
-
-  /** Reads what its commit will need. It runs beside {@link #replicate}, and never fails. */
-  void readAhead() {
-    try {
-      read = Optional.of(read(admitted));
-    } catch (RuntimeException | VirtualMachineError failure) {
-      LOG.debug("the commit will have to read its state itself", failure);
     }
   }
 
@@ -188,11 +135,15 @@ final class EpochRound {
    * progress lose its race for them, and so leave the next epoch without a spare lease too.
    */
   private void takeLease() {
-    int parts = Epoch.countParts(admitted);
-    Optional<Lease> spare = shared.spares().take(checked, parts);
+    int parts = Epoch.countParts(admitted());
+    Optional<Lease> spare = shared.spares().take(admission.checked(), parts);
     hasOpenedLease = spare.isEmpty();
     lease = spare.orElseGet(() -> catalog.openWrite(parts));
     event.lease = event.lap();
+  }
+
+  EpochAdmission admission() {
+    return admission;
   }
 
   /** Whether it has taken new ids, so that the states which were read before are out of date. */
@@ -200,59 +151,17 @@ final class EpochRound {
     return hasOpenedLease;
   }
 
-  /** This node's reads may lag behind what a sender has seen. If so, it catches up first. */
-  private CommitState readAfterSenders(List<SmallLoad> loads) {
-    CommitState state = read(loads);
-    if (loads.stream()
-        .map(SmallLoad::ticket)
-        .allMatch(ticket -> ticket.token() == state.token() && state.follows(ticket))) {
-      return state;
-    }
-    catalog.mark();
-    return read(loads);
-  }
-
-  private CommitState read(List<SmallLoad> loads) {
-    return catalog.commitState(
-        loads.stream().map(load -> load.request().label()).filter(Objects::nonNull).toList(),
-        loads.stream().map(SmallLoad::ticket).toList());
-  }
-
-  private List<SmallLoad> admit(
-      List<SmallLoad> loads, List<SmallLoad> inFlight, CommitState state) {
-    List<SmallLoad> followed = new ArrayList<>();
-    for (SmallLoad load : loads) {
-      CompletableFuture<CommitVerdict> verdict = byTicket.get(load.ticket().id()).verdict;
-      if (!state.follows(load.ticket())) {
-        verdict.complete(CommitVerdict.Refused.of(WriteSet.lostBase()));
-      } else if (!state.upholdsRights(load.ticket())) {
-        verdict.complete(new CommitVerdict.RightsOutdated());
-      } else {
-        followed.add(load);
-      }
-    }
-    EpochValidator.Decision decision =
-        shared
-            .validator()
-            .decide(followed, inFlight, state.snapshot(), state.token(), state.labels());
-    decision
-        .rejected()
-        .forEach((ticket, verdict) -> byTicket.get(ticket).verdict.complete(verdict));
-    checked = state;
-    return decision.admitted();
-  }
-
   /** Returns when a quorum has synced the rows, or the epoch has been given up. */
   void replicate() {
-    if (!admitted.isEmpty()) {
+    if (!admitted().isEmpty()) {
       attempt(
           () -> {
             Transport transport = shared.transports().get();
             epoch =
                 new Epoch(
                     catalog,
-                    checked.snapshot(),
-                    admitted,
+                    admission.checked().snapshot(),
+                    admitted(),
                     avoided,
                     lease,
                     transport,
@@ -282,7 +191,7 @@ final class EpochRound {
 
   /** Returns whether the admitted loads have committed. */
   boolean commit(Runnable yieldToCutover) {
-    if (admitted.isEmpty()) {
+    if (admitted().isEmpty()) {
       return false;
     }
     event.queued = event.lap();
@@ -293,9 +202,9 @@ final class EpochRound {
           }
           CommitOutcome commit =
               epoch.commit(
-                  () -> stateToFollow(yieldToCutover),
+                  () -> admission.stateToFollow(yieldToCutover),
                   shared.spares()::idsWantedAt,
-                  this::requireStillFit);
+                  admission::requireStillFit);
           event.catalog = event.lap();
           long version = commit.version();
           submissions()
@@ -305,7 +214,7 @@ final class EpochRound {
                           new CommitVerdict.Committed(version, epoch.firstRowIdsOf(each.load))));
           commit.nextLease().ifPresent(shared.spares()::add);
           epoch.reportTo(shared.validator());
-          shared.commits().add(checked, commit, now());
+          shared.commits().add(admission.checked(), commit, now());
           epoch.close();
         });
     record();
@@ -314,40 +223,10 @@ final class EpochRound {
 
   private void record() {
     if (event.isEnabled() && epoch != null) {
-      event.loads = admitted.size();
+      event.loads = admitted().size();
       event.committed = !failed;
       epoch.describeCalls(event);
       event.commit();
-    }
-  }
-
-  /** Says that the catalog has probably changed since its loads were admitted. */
-  void noteOvertaken() {
-    isOvertaken = true;
-  }
-
-  /** The state that it has read is tried first. If that is out of date, it costs an attempt. */
-  private CommitState stateToFollow(Runnable yieldToCutover) {
-    boolean isFirst = ++attempts == 1;
-    CommitState state =
-        read.filter(_ -> isFirst && !isOvertaken)
-            .map(shared.commits()::advance)
-            .filter(known -> catalog.isNewestSeen(known.snapshot()))
-            .orElseGet(() -> read(admitted));
-    if (isFirst && state.isPriorityClaimed()) {
-      yieldToCutover.run();
-      return read(admitted);
-    }
-    return state;
-  }
-
-  /** This runs within the compare-and-set, and so decides. The first check only saves work. */
-  private void requireStillFit(CommitState state) {
-    if (!state.equals(checked) && admit(admitted, List.of(), state).size() < admitted.size()) {
-      if (isForecast) {
-        shared.commits().distrust(now());
-      }
-      throw new PutOffException("another commit or a revoked token has made a load unfit");
     }
   }
 
@@ -357,7 +236,7 @@ final class EpochRound {
         failure instanceof PutOffException
             || failure instanceof ReplicatedParts.QuorumLostException;
     if (isPutOff) {
-      LOG.debug("an epoch of {} loads was put off", admitted.size(), failure);
+      LOG.debug("an epoch of {} loads was put off", admitted().size(), failure);
     } else {
       LOG.warn(
           "an epoch of {} loads failed: {}",
@@ -391,7 +270,7 @@ final class EpochRound {
 
   private void refuseStalled(SqlException refusal) {
     submissions()
-        .filter(each -> admitted.size() == 1 || !stall.exists() || each.touches(stall.keys()))
+        .filter(each -> admitted().size() == 1 || !stall.exists() || each.touches(stall.keys()))
         .forEach(each -> each.verdict.complete(CommitVerdict.Refused.of(refusal)));
   }
 
@@ -404,7 +283,7 @@ final class EpochRound {
   }
 
   private Stream<Submission> submissions() {
-    return admitted.stream().map(load -> byTicket.get(load.ticket().id()));
+    return admitted().stream().map(load -> byTicket.get(load.ticket().id()));
   }
 
   /** Whether it has failed for want of the catalog, or of the session that its lease was in. */
@@ -413,7 +292,7 @@ final class EpochRound {
   }
 
   List<SmallLoad> admitted() {
-    return admitted;
+    return admission.admitted();
   }
 
   /** Gives up the loads that have no verdict yet, whether they were admitted or not. */
