@@ -6,6 +6,7 @@ import java.util.Map;
 import org.geoquilt.join.rollup.RollupShelf.Slot;
 import org.geoquilt.operator.TaskContext;
 import org.geoquilt.operator.memory.DerivedDataCache;
+import org.geoquilt.operator.memory.MemoryReservation;
 import org.geoquilt.scan.Amortized;
 import org.geoquilt.storage.Segment;
 
@@ -16,6 +17,8 @@ import org.geoquilt.storage.Segment;
  */
 record LastingRollups(
     RollupPlan plan, JoinedSegments joined, PivotShapes pivot, TaskContext context) {
+  /** A number takes a byte or two in a file, and eight in each of three copies as it is decoded. */
+  private static final int HEAP_BYTES_A_BYTE = 16;
 
   /** Gives an empty account the rollup of the same rows, if there is one in the cache or a file. */
   void recover(Amortized<Rollup> account, Segment segment, Chunk chunk, RollupKey key) {
@@ -41,14 +44,21 @@ record LastingRollups(
     }
   }
 
+  /** Returns null if the file is of no use, or if the task has no room for it just now. */
   private Rollup read(Slot slot) {
     RollupShelf.File file = slot.file;
-    byte[] bytes = file == null ? null : file.directory().readBytes(file.name()).orElse(null);
-    if (bytes == null) {
-      slot.file = null;
-      return null;
+    try (MemoryReservation memory = context.memory().reserve("a rollup")) {
+      if (file == null
+          || !memory.tryResize(HEAP_BYTES_A_BYTE * file.directory().bytesOf(file.name()))) {
+        return null;
+      }
+      byte[] bytes = file.directory().readBytes(file.name()).orElse(null);
+      if (bytes == null) {
+        slot.file = null;
+        return null;
+      }
+      return RollupFormat.decode(bytes, plan, pivot);
     }
-    return RollupFormat.decode(bytes, plan, pivot);
   }
 
   /**

@@ -72,7 +72,12 @@ public final class CacheFiles {
   }
 
   public long bytes() {
-    return names().stream().mapToLong(name -> pathOf(name).toFile().length()).sum();
+    return names().stream().mapToLong(this::bytesOf).sum();
+  }
+
+  /** Returns 0 if there is no such file. */
+  public long bytesOf(String name) {
+    return pathOf(name).toFile().length();
   }
 
   /** Whether the directory is on a disk that is nearly full. Nothing is written then. */

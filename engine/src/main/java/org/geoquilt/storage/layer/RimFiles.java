@@ -77,6 +77,11 @@ public final class RimFiles {
     }
   }
 
+  /** Returns the size of all the rims on the disk. */
+  public long bytes() {
+    return files.bytes();
+  }
+
   /** Returns nothing unless all the files of the rim are whole and sound. */
   public Optional<Rim> read(String name) {
     StoredRim stored = files.readBytes(name).map(CODEC::decode).orElse(null);

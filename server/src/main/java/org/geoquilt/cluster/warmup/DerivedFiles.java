@@ -70,7 +70,11 @@ final class DerivedFiles {
 
   /** Adds the rims' large segments to the worker's own. */
   private void loadRims(Snapshot snapshot, List<SegmentFile> segments) {
-    for (ChangeLog log : segments.isEmpty() ? List.<ChangeLog>of() : snapshot.logs()) {
+    // Full rims are a little over their limit. Far larger ones are of a process with more memory.
+    if (segments.isEmpty() || rimFiles.bytes() > RimCache.MOST_BYTES / 4 * 5) {
+      return;
+    }
+    for (ChangeLog log : snapshot.logs()) {
       Rim rim = rimFiles.read(nameOf(RimCache.historyOf(log), segments)).orElse(null);
       if (rim != null && rim.checked() <= log.version()) {
         segments.addAll(rim.base().rows());

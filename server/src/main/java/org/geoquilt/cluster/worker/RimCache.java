@@ -37,7 +37,9 @@ public final class RimCache {
   /** How often {@link #refresh} is to be called. */
   public static final Duration REFRESH_PAUSE = Duration.ofMillis(200);
 
-  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  /** What all rims together may take of the heap. */
+  public static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(10);
 
   private static final Duration RESTORED_TIME = Duration.ofMinutes(2);

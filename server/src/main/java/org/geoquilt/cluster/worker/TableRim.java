@@ -43,8 +43,8 @@ final class TableRim {
   /** After a copy has failed, or was too large, its keys are left alone for up to this long. */
   private static final Duration REST = Duration.ofSeconds(30);
 
-  /** After a restart of everything, the neighbours come back within so many pauses. */
-  private static final int MOST_PAUSES_TO_RESTORE = 30;
+  /** After a restart of everything, the neighbours come back within this time. */
+  private static final Duration RESTORING_LIMIT = Duration.ofSeconds(15);
 
   private static final Duration RESTORING_PAUSE = Duration.ofMillis(500);
 
@@ -126,11 +126,10 @@ final class TableRim {
     hear(log);
     growing.lock();
     try {
+      long deadline = System.nanoTime() + RESTORING_LIMIT.toNanos();
       Rim caughtUp = advanced(stored, newestLog());
-      for (int pause = 0;
-          pause < MOST_PAUSES_TO_RESTORE
-              && !source.neighbours(stored.keys().minus(caughtUp.keys())).isEmpty();
-          pause++) {
+      while (System.nanoTime() - deadline < 0
+          && !source.neighbours(stored.keys().minus(caughtUp.keys())).isEmpty()) {
         Uninterruptibles.sleepUninterruptibly(RESTORING_PAUSE);
         caughtUp = advanced(stored, newestLog());
       }

@@ -17,12 +17,13 @@ class TableRimTest {
 
   private final ChangeLog earlier = loaded(ChangeLog.empty(1), 5);
   private final ChangeLog later = loaded(earlier, 6);
+  private final EmptyNeighbour neighbour = new EmptyNeighbour();
   private final TableRim rim =
       new TableRim(
           earlier,
           after -> later.changes().stream().filter(change -> change.version() > after).toList(),
           null,
-          new EmptyNeighbour(),
+          neighbour,
           () -> Long.MAX_VALUE,
           (_, _) -> {});
 
@@ -41,14 +42,30 @@ class TableRimTest {
     assertThat(rim.view(later, KeyRanges.NONE).held()).isEqualTo(NEXT_DOOR);
   }
 
+  /** Keys that were given up and copied again would cost the rim its stored indexes. */
+  @Test
+  void testStoredRimWaitsForANeighbourThatIsStillStarting() {
+    RimLayer none = RimLayer.of(KeyRanges.NONE, null, null);
+    neighbour.refusals = 1;
+    rim.restore(new Rim(RimLayer.of(NEXT_DOOR, null, null), none, none, 0, 5), later);
+
+    assertThat(neighbour.refusals).isNegative();
+    assertThat(rim.isBehind(later)).isFalse();
+    assertThat(rim.view(later, KeyRanges.NONE).held()).isEqualTo(NEXT_DOOR);
+  }
+
   private static ChangeLog loaded(ChangeLog log, long version) {
     return log.with(version, List.of(new PartRef(version, false, KeyRanges.ALL)), List.of());
   }
 
   private static final class EmptyNeighbour implements TableRim.Source {
+    int refusals;
+
     @Override
     public List<ReplicaSet> neighbours(KeyRanges keys) {
-      return List.of(new ReplicaSet(List.of("worker-2"), NEXT_DOOR, 1));
+      return keys.intersects(NEXT_DOOR)
+          ? List.of(new ReplicaSet(List.of("worker-2"), NEXT_DOOR, 1))
+          : List.of();
     }
 
     @Override
@@ -59,7 +76,9 @@ class TableRimTest {
     @Override
     public Optional<Rim.Copy> copy(
         List<String> replicas, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
-      return Optional.of(new Rim.Copy(RimLayer.of(keys, null, null), 0));
+      return refusals-- > 0
+          ? Optional.empty()
+          : Optional.of(new Rim.Copy(RimLayer.of(keys, null, null), 0));
     }
   }
 }
