@@ -14,6 +14,7 @@ A rim always was a copy that is true up to one version, and that catches up by t
 - Its name has the cluster and the table's history: storage, timeline, floor and added columns. A rim that is newer than the catalog is not taken.
 - The base is written once, and the small layers when they have changed. The indexes of the base are stored like those of the worker's own segments.
 - It is used only when it has caught up. It waits up to 15 s for neighbours that are still starting, and then does without their keys.
+  The first version also waited for neighbours that had merged the changes away, which an independent test found. It now asks for the rows at one key, to tell the two apart.
 - For two minutes after that, no index of a rim is built ahead. That guess took 19% of all samples between 30 and 60 s after the loss of power, on workers that had no time to spare.
 - The files take what the rims do, which is a sixteenth of the heap at most. They go when the rim does, and when the disk is nearly full.
 

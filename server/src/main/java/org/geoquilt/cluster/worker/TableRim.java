@@ -126,19 +126,33 @@ final class TableRim {
     hear(log);
     growing.lock();
     try {
+      Rim first = advanced(stored, newestLog());
+      KeyRanges lacking = stored.keys().minus(first.keys());
       long deadline = System.nanoTime() + RESTORING_LIMIT.toNanos();
-      Rim caughtUp = advanced(stored, newestLog());
-      while (System.nanoTime() - deadline < 0
-          && !source.neighbours(stored.keys().minus(caughtUp.keys())).isEmpty()) {
+      while (!areServed(lacking) && System.nanoTime() - deadline < 0) {
         Uninterruptibles.sleepUninterruptibly(RESTORING_PAUSE);
-        caughtUp = advanced(stored, newestLog());
       }
-      Rim restored = caughtUp;
+      Rim restored = lacking.isEmpty() ? first : advanced(stored, newestLog());
       update(_ -> advanced(restored, newestLog()));
       LOG.info("the rim of table {} has {} KiB from its files", storage, bytes() >> 10);
     } finally {
       growing.unlock();
     }
+  }
+
+  /**
+   * Whether each neighbour with some of these keys can give the table's rows at one of them. One
+   * that can, and refuses the changes all the same, has merged them away for good.
+   */
+  private boolean areServed(KeyRanges keys) {
+    ChangeLog log = newestLog();
+    for (ReplicaSet set : source.neighbours(keys)) {
+      KeyRanges one = KeyRanges.of(set.keys().firstKey(0), set.keys().firstKey(0) + 1);
+      if (source.copy(set.replicas(), log, log.floor(), one, room.getAsLong()).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<SegmentFile> rows() {

@@ -45,13 +45,25 @@ class TableRimTest {
   /** Keys that were given up and copied again would cost the rim its stored indexes. */
   @Test
   void testStoredRimWaitsForANeighbourThatIsStillStarting() {
-    RimLayer none = RimLayer.of(KeyRanges.NONE, null, null);
-    neighbour.refusals = 1;
-    rim.restore(new Rim(RimLayer.of(NEXT_DOOR, null, null), none, none, 0, 5), later);
+    neighbour.refusals = 2;
+    rim.restore(storedAtTheEarlierVersion(), later);
 
-    assertThat(neighbour.refusals).isNegative();
     assertThat(rim.isBehind(later)).isFalse();
     assertThat(rim.view(later, KeyRanges.NONE).held()).isEqualTo(NEXT_DOOR);
+  }
+
+  @Test
+  void testStoredRimDoesNotWaitForChangesThatAreGone() {
+    neighbour.hasChanges = false;
+    rim.restore(storedAtTheEarlierVersion(), later);
+
+    assertThat(neighbour.calls).isEqualTo(3);
+    assertThat(rim.view(later, KeyRanges.NONE).held()).isEqualTo(KeyRanges.NONE);
+  }
+
+  private Rim storedAtTheEarlierVersion() {
+    RimLayer none = RimLayer.of(KeyRanges.NONE, null, null);
+    return new Rim(RimLayer.of(NEXT_DOOR, null, null), none, none, 0, earlier.version());
   }
 
   private static ChangeLog loaded(ChangeLog log, long version) {
@@ -60,6 +72,8 @@ class TableRimTest {
 
   private static final class EmptyNeighbour implements TableRim.Source {
     int refusals;
+    int calls;
+    boolean hasChanges = true;
 
     @Override
     public List<ReplicaSet> neighbours(KeyRanges keys) {
@@ -76,7 +90,7 @@ class TableRimTest {
     @Override
     public Optional<Rim.Copy> copy(
         List<String> replicas, ChangeLog log, long after, KeyRanges keys, long mostBytes) {
-      return refusals-- > 0
+      return ++calls <= refusals || (after > log.floor() && !hasChanges)
           ? Optional.empty()
           : Optional.of(new Rim.Copy(RimLayer.of(keys, null, null), 0));
     }
