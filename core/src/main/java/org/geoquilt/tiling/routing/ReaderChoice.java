@@ -20,9 +20,12 @@ public record ReaderChoice(String worker, KeyRanges keys, TaskEstimate estimate)
   /** A cheaper region is mostly the fixed cost of its task, which its mirrors would still pay. */
   private static final double LEAST_MILLIS_OF_REGION = 2 * MirrorAssignment.TASK_MILLIS;
 
+  /** The mirrors take their keys back while the readers' queues are so many times their own. */
+  private static final double MOST_CROWD_OF_READERS = 2;
+
   /**
    * Chooses the holder that should finish first. It is empty where the mirrors had better read the
-   * keys with the rest of their region: no task waits for them, or this kind of plan is cheap.
+   * keys with the rest of their region: no task waits for them, far more wait for the readers, or this kind of plan is cheap.
    *
    * @param ranges all the keys of the query
    * @param millisPerShare what this kind of plan has lately cost at the copy's keys, or NaN
@@ -39,7 +42,7 @@ public record ReaderChoice(String worker, KeyRanges keys, TaskEstimate estimate)
     List<String> readers = copy.readers().stream().filter(isUsable).toList();
     if (keys.isEmpty()
         || readers.isEmpty()
-        || mirrors.stream().allMatch(mirror -> terms.loads().apply(mirror).crowd() == 0)) {
+        || crowd(readers, terms) >= MOST_CROWD_OF_READERS * crowd(mirrors, terms)) {
       return Optional.empty();
     }
     double ofMirrors =
@@ -68,5 +71,9 @@ public record ReaderChoice(String worker, KeyRanges keys, TaskEstimate estimate)
     return Stream.concat(readers.stream(), mirrors.stream())
         .min(byFinish)
         .map(worker -> new ReaderChoice(worker, keys, estimate));
+  }
+
+  private static double crowd(List<String> workers, Terms terms) {
+    return workers.stream().map(terms.loads()).mapToDouble(ReplicaLoad::crowd).average().orElse(0);
   }
 }

@@ -32,6 +32,7 @@ class ReadCopyRoutingTest {
 
   private final Queue<KeyRanges> askedOfReaders = new ConcurrentLinkedQueue<>();
   private ScriptedWorkers workers;
+  private WorkerLoad ofReaders = WorkerLoad.NONE;
 
   @BeforeEach
   void start(@TempDir Path directory) {
@@ -62,7 +63,7 @@ class ReadCopyRoutingTest {
         query
             .dispatcher()
             .peers()
-            .heardFrom(worker, MIRRORS.contains(worker) ? ofMirrors : WorkerLoad.NONE);
+            .heardFrom(worker, MIRRORS.contains(worker) ? ofMirrors : ofReaders);
       }
       assertThat(DispatchTest.rows(query.delegate(ranges, PLAN)))
           .isEqualTo(
@@ -83,6 +84,16 @@ class ReadCopyRoutingTest {
   @Test
   void testIdleMirrorsReadTheirWholeRegion() {
     assertEveryTileOnce(WorkerLoad.NONE, KeyRanges.ALL);
+
+    assertThat(askedOfReaders).isEmpty();
+  }
+
+  @Test
+  void testMirrorsTakeTheirKeysBackFromReadersThatAreBusier() {
+    ofReaders = CROWDED;
+
+    assertEveryTileOnce(
+        new WorkerLoad(new WorkerLoad.Backlog(0, 1_000_000, 1), 1, false, 0, Set.of()), KeyRanges.ALL);
 
     assertThat(askedOfReaders).isEmpty();
   }
