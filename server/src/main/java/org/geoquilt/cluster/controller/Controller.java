@@ -291,6 +291,7 @@ public final class Controller implements AutoCloseable {
               System::nanoTime);
       while (!closed && term.isHeld()) {
         attempt(reconciler::step);
+        attempt(() -> reconciler.follow(readCopyDemand));
         attempt(() -> reconciler.follow(hotRegions));
         if (candidacy.resigns(catalog.members().all(), fanOut::isPresent)) {
           LOG.warn("{} resigns as the controller, since it cannot reach the workers", name);

@@ -32,10 +32,10 @@ final class HotRegions {
   private static final double MOST_LOAD = 1.15;
 
   /** In seconds of each core. It is about what a move costs its workers in copies and indexes. */
-  private static final double PRICE = 1;
+  private static final double PRICE = 8;
 
   /** Tracing begins at these parts of the time and the price. Only sets that far give shards. */
-  private static final double TRACED_TIME = 1.0 / 6;
+  private static final double TRACED_TIME = 5.0 / 6;
 
   private static final double TRACED_DEBT = 0.4;
 
@@ -43,18 +43,18 @@ final class HotRegions {
   private static final double NOTABLE_DEBT = 1;
 
   /** From this utilisation on, a set of replicas cannot catch up after a burst. */
-  private static final double SATURATED = 0.55;
+  private static final double SATURATED = 0.85;
 
   /** The heat that follows a load or a move has been seen to last for 100 s. */
-  private static final Duration LEAST_HOT = Duration.ofSeconds(8);
+  private static final Duration LEAST_HOT = Duration.ofSeconds(150);
 
   /** A set that has given shards must be saturated for this long again before it gives more. */
-  private static final Duration LEAST_HOT_AGAIN = Duration.ofSeconds(8);
+  private static final Duration LEAST_HOT_AGAIN = Duration.ofSeconds(60);
 
   /** For this long after a large merge, tasks still derive what went with its sources. */
   private static final Duration AFTER_MERGE = Duration.ofSeconds(30);
 
-  private static final Duration LEAST_TRACED = Duration.ofSeconds(4);
+  private static final Duration LEAST_TRACED = Duration.ofSeconds(8);
 
   /** After a move, workers build what they derive from their new rows. That is no lasting work. */
   private static final Duration SETTLING = Duration.ofSeconds(10);
@@ -140,7 +140,7 @@ final class HotRegions {
             profiles.merge(worker, report.profile(), (old, next) -> old.followedBy(next, kept)));
     tracedSeconds = wantsTraces() ? tracedSeconds + seconds : 0;
     double mean = utilisation(layout.workers());
-    double limit = Math.max(0.25, MOST_LOAD * mean);
+    double limit = Math.max(WorkProfile.EASY_UTILISATION, MOST_LOAD * mean);
     Set<List<String>> sets =
         layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet());
     debts.keySet().retainAll(sets);
