@@ -1,6 +1,7 @@
 package org.geoquilt.cluster.controller;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,7 +91,8 @@ final class ReadCopyDemand {
     profiles.keySet().retainAll(fresh.keySet());
     fresh.forEach(
         (worker, one) -> profiles.merge(worker, one, (old, next) -> old.followedBy(next, kept)));
-    countHeat(layout, new ReadCopyPlanner(layout, fresh), seconds);
+    Set<String> cold = Set.copyOf(Maps.filterValues(reports, WorkReport::cold).keySet());
+    countHeat(layout, new ReadCopyPlanner(layout, fresh), Sets.difference(fresh.keySet(), cold), seconds);
     countIdleness(layout, new ReadCopyPlanner(layout, profiles), seconds);
     traced = new HashSet<>();
     Maps.filterValues(hotSeconds, heat -> heat > 0).keySet().forEach(traced::addAll);
@@ -101,19 +103,26 @@ final class ReadCopyDemand {
                 Map.copyOf(profiles),
                 reaching(hotSeconds, LEAST_HOT),
                 reaching(idleSeconds, LEAST_IDLE),
-                Set.copyOf(Maps.filterValues(reports, WorkReport::cold).keySet())));
+cold));
   }
 
-  private void countHeat(Layout layout, ReadCopyPlanner now, double seconds) {
+  /**
+   * Heat passes by itself where all mirrors are cold. It also does where one is cold or away, so
+   * the others are helped only if they cannot keep up.
+   */
+  private void countHeat(Layout layout, ReadCopyPlanner now, Set<String> warm, double seconds) {
     Set<List<String>> sets =
         layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet());
     hotSeconds.keySet().retainAll(sets);
     for (List<String> set : sets) {
       double heat = hotSeconds.getOrDefault(set, 0.0);
       double utilisation = now.utilisation(set);
-      if (heat < 0) {
+      boolean isLasting = warm.containsAll(set) || utilisation >= SATURATED;
+      if (set.stream().noneMatch(warm::contains)) {
+        heat = (double) -SETTLING.toSeconds();
+      } else if (heat < 0) {
         heat = Math.min(0, heat + seconds);
-      } else if (utilisation > now.hotLimit()) {
+      } else if (isLasting && utilisation > now.hotLimit()) {
         double more = utilisation >= SATURATED ? 2 * seconds : seconds;
         // One report is never enough, since the tasks are traced only after it.
         heat += heat > 0 ? more : Math.min(more, LEAST_HOT.toSeconds() / 2.0);

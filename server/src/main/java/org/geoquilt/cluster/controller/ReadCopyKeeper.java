@@ -16,9 +16,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.geoquilt.catalog.Snapshot;
-import org.geoquilt.cluster.replication.Replicas;
-import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.member.Member;
@@ -40,13 +37,16 @@ final class ReadCopyKeeper {
   /** A worker that has failed to fetch a copy is given no other for so long. */
   private static final Duration REST_AFTER_FAILURE = Duration.ofMinutes(1);
 
+  /** From this utilisation on, queries lose more by waiting for the copy than by its exports. */
+  private static final double URGENT_UTILISATION = 0.7;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReadCopyKeeper.class);
 
   /** One worker's fetch of a copy. Its outcome says whether the worker has the rows. */
   private record Fetch(
       ReadCopy copy, String reader, long began, CompletableFuture<Boolean> outcome) {
     boolean hasSucceeded() {
-      return outcome.isDone() && !outcome.isCompletedExceptionally() && outcome.join();
+      return outcome.getNow(false);
     }
 
     Layout addTo(Layout layout) {
@@ -185,64 +185,19 @@ final class ReadCopyKeeper {
           Math.round(100 * planner.hotLimit()),
           copy.readers(),
           layout.countTouching(copy.keys()));
-      start(copy);
+      start(copy, verdict, planner.utilisation(copy.replicas()) >= URGENT_UTILISATION);
     }
   }
 
-  /** Has the copy's readers begin to fetch it. A later step puts them in the layout. */
-  void start(ReadCopy copy) {
-    for (String reader : copy.readers()) {
-      CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-      fetches.add(new Fetch(copy, reader, nanos.getAsLong(), outcome));
-      background.execute(
-          () -> {
-            try {
-              outcome.complete(
-                  fill(copy, reader, CopyRate.throttled(catalog, 1))
-                      && fill(copy, reader, CopyRate.UNLIMITED));
-            } finally {
-              outcome.complete(false);
-            }
-          });
-    }
-  }
-
-  /**
-   * Returns whether the reader has all rows that were committed when this began. A throttled fetch
-   * ends with a warm-up.
-   */
-  private boolean fill(ReadCopy copy, String reader, CopyRate rate) {
-    Snapshot snapshot = catalog.latest();
-    Layout wanted = onlyOn(reader, copy.keys(), snapshot.layout());
-    Layout asked = snapshot.layout().withReader(reader, copy.keys());
-    Map<String, List<Replicas.Copy>> order =
-        RepairPlan.copies(wanted, snapshot.keptLogs(), fanOut.reportsAt(asked, copy.keys()));
-    fanOut.copy(inTurn(order, copy, reader), rate);
-    ReplicaReports after = fanOut.reportsAt(wanted, copy.keys());
-    return snapshot.logs().stream().allMatch(log -> after.held(reader, log).contains(copy.keys()));
-  }
-
-  /** Returns a layout in which the worker has these keys, and nobody has any other. */
-  private static Layout onlyOn(String worker, KeyRanges keys, Layout layout) {
-    return new Layout(
-        layout.tiles().stream()
-            .map(tile -> tile.withReaders(List.of()))
-            .map(
-                tile -> tile.withReplicas(keys.contains(tile.cell()) ? List.of(worker) : List.of()))
-            .toList());
-  }
-
-  /** Earlier readers are asked before the hot mirrors, and each new reader asks another peer. */
-  private static Map<String, List<Replicas.Copy>> inTurn(
-      Map<String, List<Replicas.Copy>> order, ReadCopy copy, String reader) {
-    List<Replicas.Copy> turned = new ArrayList<>();
-    for (Replicas.Copy table : order.getOrDefault(reader, List.of())) {
-      List<String> peers = new ArrayList<>(table.peers().stream().sorted().toList());
-      Collections.rotate(peers, copy.readers().indexOf(reader));
-      peers.sort(Comparator.comparing(copy.replicas()::contains));
-      turned.add(new Replicas.Copy(table.log(), table.ranges(), peers));
-    }
-    return turned.isEmpty() ? Map.of() : Map.of(reader, turned);
+  private void start(ReadCopy copy, ReadCopyDemand.Verdict verdict, boolean isUrgent) {
+    List<String> sources =
+        copy.replicas().stream()
+            .filter(verdict.profiles()::containsKey)
+            .sorted(Comparator.comparingDouble(mirror -> verdict.profiles().get(mirror).cpuSeconds()))
+            .toList();
+    new ReadCopyFetch(catalog, fanOut, copy, sources)
+        .start(isUrgent, background)
+        .forEach((reader, outcome) -> fetches.add(new Fetch(copy, reader, nanos.getAsLong(), outcome)));
   }
 
   private Set<String> fitWorkers() {

@@ -96,11 +96,6 @@ final class Reconciler {
     return mover;
   }
 
-  /** Only for the thread that takes the steps. */
-  ReadCopyKeeper readCopies() {
-    return readCopies;
-  }
-
   /** A catalog that is away for a moment need not cost the move its copies. */
   private void duringMove(Layout target) {
     boolean deposed = false;

@@ -24,6 +24,7 @@ class ReadCopyDemandTest {
           Layout.UNPLACED, Sample.NONE, Clouds.square(0, 0, 10, 1e6), Clouds.hosts(24, 3), 0);
   private final List<String> mirrors = layout.replicaSets().getFirst().replicas();
   private final String other = layout.replicaSets().getLast().replicas().getFirst();
+  private List<String> cold = List.of();
   private long nanos;
   private final ReadCopyDemand demand = new ReadCopyDemand(() -> nanos);
 
@@ -42,7 +43,7 @@ class ReadCopyDemandTest {
               worker -> {
                 double busy = POLL_SECONDS * (mirrors.contains(worker) ? ofMirrors : ofOthers);
                 return new WorkReport(
-                    new WorkProfile(POLL_SECONDS, busy, busy, 0, 0, Sample.NONE, 1, 0), false);
+                    new WorkProfile(POLL_SECONDS, busy, busy, 0, 0, Sample.NONE, 1, 0), cold.contains(worker));
               }));
       if (named.apply(demand.take().orElseThrow()).contains(mirrors)) {
         return seconds;
@@ -75,6 +76,16 @@ class ReadCopyDemandTest {
       assertThat(untilHot(0.7, 0.4, 6)).isEqualTo(6);
       assertThat(untilHot(0.4, 0.4, 6)).isEqualTo(6);
     }
+  }
+
+  @Test
+  void testHeatBesideAColdMirrorCountsOnlyAtSaturation() {
+    cold = mirrors;
+    assertThat(untilHot(1, 0.4, HOUR)).isEqualTo(HOUR);
+
+    cold = mirrors.subList(0, 1);
+    assertThat(untilHot(0.6, 0.4, HOUR)).isEqualTo(HOUR);
+    assertThat(untilHot(1, 0.4, HOUR)).isEqualTo(4);
   }
 
   @Test
