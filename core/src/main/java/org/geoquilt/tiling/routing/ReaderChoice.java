@@ -25,7 +25,8 @@ public record ReaderChoice(String worker, KeyRanges keys, TaskEstimate estimate)
 
   /**
    * Chooses the holder that should finish first. It is empty where the mirrors had better read the
-   * keys with the rest of their region: no task waits for them, far more wait for the readers, or this kind of plan is cheap.
+   * keys with the rest of their region: no task waits for them, far more wait for the readers, or
+   * this kind of plan is cheap.
    *
    * @param ranges all the keys of the query
    * @param millisPerShare what this kind of plan has lately cost at the copy's keys, or NaN

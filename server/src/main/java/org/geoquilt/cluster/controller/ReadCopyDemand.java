@@ -92,7 +92,8 @@ final class ReadCopyDemand {
     fresh.forEach(
         (worker, one) -> profiles.merge(worker, one, (old, next) -> old.followedBy(next, kept)));
     Set<String> cold = Set.copyOf(Maps.filterValues(reports, WorkReport::cold).keySet());
-    countHeat(layout, new ReadCopyPlanner(layout, fresh), Sets.difference(fresh.keySet(), cold), seconds);
+    countHeat(
+        layout, new ReadCopyPlanner(layout, fresh), Sets.difference(fresh.keySet(), cold), seconds);
     countIdleness(layout, new ReadCopyPlanner(layout, profiles), seconds);
     traced = new HashSet<>();
     Maps.filterValues(hotSeconds, heat -> heat > 0).keySet().forEach(traced::addAll);
@@ -103,7 +104,7 @@ final class ReadCopyDemand {
                 Map.copyOf(profiles),
                 reaching(hotSeconds, LEAST_HOT),
                 reaching(idleSeconds, LEAST_IDLE),
-cold));
+                cold));
   }
 
   /**

@@ -47,7 +47,8 @@ final class ReadCopyFetch {
       CompletableFuture<Boolean> first = isUrgent ? null : bulk.get(copy.readers().getFirst());
       CopyRate rate = isUrgent || first != null ? usual : gentle;
       bulk.put(
-          reader, run(() -> (first == null || first.join()) && fill(reader, snapshot, rate), background));
+          reader,
+          run(() -> (first == null || first.join()) && fill(reader, snapshot, rate), background));
     }
     Map<String, CompletableFuture<Boolean>> outcomes = new LinkedHashMap<>();
     bulk.forEach(
@@ -86,7 +87,9 @@ final class ReadCopyFetch {
             .withReader(reader, copy.keys());
     ReplicaReports before = fanOut.reportsAt(asked, copy.keys());
     List<Replicas.Copy> order =
-        RepairPlan.copies(wanted, snapshot.keptLogs(), before).getOrDefault(reader, List.of()).stream()
+        RepairPlan.copies(wanted, snapshot.keptLogs(), before)
+            .getOrDefault(reader, List.of())
+            .stream()
             .map(table -> inTurn(table, reader, before))
             .toList();
     if (!order.isEmpty()) {
@@ -101,11 +104,16 @@ final class ReadCopyFetch {
     return new Layout(
         layout.tiles().stream()
             .map(tile -> tile.withReaders(List.of()))
-            .map(tile -> tile.withReplicas(copy.keys().contains(tile.cell()) ? List.of(worker) : List.of()))
+            .map(
+                tile ->
+                    tile.withReplicas(
+                        copy.keys().contains(tile.cell()) ? List.of(worker) : List.of()))
             .toList());
   }
 
-  /** A reader that has all the rows is asked before the mirrors, which the new readers take in turn. */
+  /**
+   * A reader that has all the rows is asked before the mirrors, which the new readers take in turn.
+   */
   private Replicas.Copy inTurn(Replicas.Copy table, String reader, ReplicaReports reports) {
     List<String> mirrors = new ArrayList<>(sources);
     Collections.rotate(mirrors, -copy.readers().indexOf(reader));
@@ -113,7 +121,8 @@ final class ReadCopyFetch {
     peers.sort(
         Comparator.comparing(
                 (String peer) ->
-                    !mirrors.contains(peer) && !reports.held(peer, table.log()).contains(table.ranges()))
+                    !mirrors.contains(peer)
+                        && !reports.held(peer, table.log()).contains(table.ranges()))
             .thenComparingInt(mirrors::indexOf));
     return new Replicas.Copy(table.log(), table.ranges(), peers);
   }

@@ -193,11 +193,13 @@ final class ReadCopyKeeper {
     List<String> sources =
         copy.replicas().stream()
             .filter(verdict.profiles()::containsKey)
-            .sorted(Comparator.comparingDouble(mirror -> verdict.profiles().get(mirror).cpuSeconds()))
+            .sorted(
+                Comparator.comparingDouble(mirror -> verdict.profiles().get(mirror).cpuSeconds()))
             .toList();
     new ReadCopyFetch(catalog, fanOut, copy, sources)
         .start(isUrgent, background)
-        .forEach((reader, outcome) -> fetches.add(new Fetch(copy, reader, nanos.getAsLong(), outcome)));
+        .forEach(
+            (reader, outcome) -> fetches.add(new Fetch(copy, reader, nanos.getAsLong(), outcome)));
   }
 
   private Set<String> fitWorkers() {

@@ -43,7 +43,8 @@ class ReadCopyDemandTest {
               worker -> {
                 double busy = POLL_SECONDS * (mirrors.contains(worker) ? ofMirrors : ofOthers);
                 return new WorkReport(
-                    new WorkProfile(POLL_SECONDS, busy, busy, 0, 0, Sample.NONE, 1, 0), cold.contains(worker));
+                    new WorkProfile(POLL_SECONDS, busy, busy, 0, 0, Sample.NONE, 1, 0),
+                    cold.contains(worker));
               }));
       if (named.apply(demand.take().orElseThrow()).contains(mirrors)) {
         return seconds;

@@ -84,7 +84,8 @@ class ReadCopyKeeperTest implements Replicas {
               HOSTS.keySet(),
               worker -> {
                 double busy = mirrors.contains(worker) ? ofMirrors : 0.4;
-                return new WorkReport(new WorkProfile(1, busy, busy, 0, 0, Sample.NONE, 1, 0), false);
+                return new WorkReport(
+                    new WorkProfile(1, busy, busy, 0, 0, Sample.NONE, 1, 0), false);
               }));
       keeper.step(demand, () -> true);
     }

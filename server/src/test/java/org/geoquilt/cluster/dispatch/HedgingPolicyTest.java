@@ -24,6 +24,17 @@ class HedgingPolicyTest {
   }
 
   @Test
+  void testOnlyTheTailOfManyTasksStragglesAndADearOneLater() {
+    assertThat(HedgingPolicy.areStragglers(2, 30)).isTrue();
+    assertThat(HedgingPolicy.areStragglers(12, 20)).isFalse();
+    assertThat(HedgingPolicy.areStragglers(1, 3)).isFalse();
+
+    long usual = SECOND / 20;
+    assertThat(HedgingPolicy.stragglesAfterNanos(usual, 5)).isBetween(usual, 2 * usual);
+    assertThat(HedgingPolicy.stragglesAfterNanos(usual, 100)).isGreaterThan(SECOND / 5);
+  }
+
+  @Test
   void aLongTaskThatReportsIsLeftAlone() {
     assertThat(awaiting(1, 399).isOverdue("well", 60 * SECOND, SECOND / 4)).isFalse();
   }

@@ -93,7 +93,8 @@ class ReadCopyRoutingTest {
     ofReaders = CROWDED;
 
     assertEveryTileOnce(
-        new WorkerLoad(new WorkerLoad.Backlog(0, 1_000_000, 1), 1, false, 0, Set.of()), KeyRanges.ALL);
+        new WorkerLoad(new WorkerLoad.Backlog(0, 1_000_000, 1), 1, false, 0, Set.of()),
+        KeyRanges.ALL);
 
     assertThat(askedOfReaders).isEmpty();
   }
