@@ -1,11 +1,15 @@
 package org.geoquilt.scan;
 
 import java.util.Arrays;
+import org.geoquilt.data.vector.RowNumbers;
 
 /** Selection bitmaps: the first words of an array, with a bit for each of 64 rows in each. */
 final class Bitmaps {
   /** How many places beyond its count {@link #toOffsets} may write to. */
   static final int SLACK = 4;
+
+  /** The offsets of a block, from which a full word's are copied. */
+  private static final int[] ASCENDING = RowNumbers.range(0, BlockRows.SIZE);
 
   private Bitmaps() {}
 
@@ -70,7 +74,10 @@ final class Bitmaps {
       int base = first + word * Long.SIZE;
       int at = count;
       count += Long.bitCount(bits);
-      if (bits == -1) {
+      if (bits == -1 && base <= ASCENDING.length - Long.SIZE) {
+        System.arraycopy(ASCENDING, base, offsets, at, Long.SIZE);
+        continue;
+      } else if (bits == -1) {
         for (int i = 0; i < Long.SIZE; i++) {
           offsets[at + i] = base + i;
         }

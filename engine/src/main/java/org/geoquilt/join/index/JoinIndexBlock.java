@@ -140,13 +140,9 @@ public final class JoinIndexBlock {
     return distinct;
   }
 
-  /** Writes the lists of the first probes, which ascend. There must be more than one list. */
+  /** Writes the lists of the first probes. There must be more than one list. */
   public void readLists(int[] probes, int count, int[] lists) {
-    if (narrowLists != null && skipNone(probes, count)) {
-      for (int i = 0; i < count; i++) {
-        lists[i] = Byte.toUnsignedInt(narrowLists[i]);
-      }
-    } else if (narrowLists != null) {
+    if (narrowLists != null) {
       for (int i = 0; i < count; i++) {
         lists[i] = Byte.toUnsignedInt(narrowLists[probes[i]]);
       }
@@ -159,11 +155,7 @@ public final class JoinIndexBlock {
 
   /** Like {@link #readLists}, but it adds a multiple of each list's number. */
   public void addLists(int[] probes, int count, int factor, int[] sums) {
-    if (narrowLists != null && skipNone(probes, count)) {
-      for (int i = 0; i < count; i++) {
-        sums[i] += factor * Byte.toUnsignedInt(narrowLists[i]);
-      }
-    } else if (narrowLists != null) {
+    if (narrowLists != null) {
       for (int i = 0; i < count; i++) {
         sums[i] += factor * Byte.toUnsignedInt(narrowLists[probes[i]]);
       }
@@ -172,11 +164,6 @@ public final class JoinIndexBlock {
         sums[i] += factor * wideLists[probes[i]];
       }
     }
-  }
-
-  /** Whether ascending probes are all those from 0 on, so that a loop over them is vectorised. */
-  private static boolean skipNone(int[] probes, int count) {
-    return count > 0 && probes[count - 1] == count - 1;
   }
 
   int bytes() {

@@ -36,6 +36,9 @@ final class WindowFilter implements RowFilter {
   /** The wanted rows of the block in hand that no box has decided. */
   private final IntArrayList undecided = new IntArrayList();
 
+  /** The rows from this one on are known to have places, so their keys need not be read. */
+  private int placedFrom = Integer.MAX_VALUE;
+
   private WindowFilter(SegmentScan scan, WindowRegion region) {
     this.scan = scan;
     this.region = region;
@@ -61,7 +64,10 @@ final class WindowFilter implements RowFilter {
     int first = block * BlockRows.SIZE;
     undecided.clear();
     // Rows that have no place come first, and no box speaks for them.
-    if (Grid.mayBePlaceless(segment.homeKey(first))) {
+    if (first < placedFrom && !Grid.mayBePlaceless(segment.homeKey(first))) {
+      placedFrom = first;
+    }
+    if (first < placedFrom) {
       for (int word = 0; word < wanted.length; word++) {
         leaveUndecided(first, word, wanted);
       }

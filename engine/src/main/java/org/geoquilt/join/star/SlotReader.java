@@ -59,18 +59,28 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       return values;
     }
 
-    /** Adds the first numbers, each plus a base. Only a loop over one array is vectorised. */
-    void addAll(int[] numbers, int count, int base) {
+    /**
+     * Adds the first numbers, each plus a base. Only a loop over one array is vectorised.
+     *
+     * @param enough so many numbers are drained next, and so get an array that needs no copy
+     */
+    void addAll(int[] numbers, int count, int base, int enough) {
       int at = size;
-      int[] all = grown(count);
-      System.arraycopy(numbers, 0, all, at, count);
+      if (at == 0 && count >= enough) {
+        values = Arrays.copyOf(numbers, count);
+        size = count;
+      } else {
+        System.arraycopy(numbers, 0, grown(count), at, count);
+      }
+      int[] all = values;
       for (int i = at; i < at + count; i++) {
         all[i] += base;
       }
     }
 
     int[] drain() {
-      int[] all = Arrays.copyOf(values, size);
+      int[] all = size == values.length ? values : Arrays.copyOf(values, size);
+      values = size == values.length ? IntArrays.EMPTY_ARRAY : values;
       size = 0;
       return all;
     }
@@ -163,8 +173,8 @@ public final class SlotReader extends AbstractIterator<SlottedPoints> {
       }
       return;
     }
-    buffers.rows.addAll(offsets, count, first);
-    buffers.slots.addAll(ofBlock, count, firstSlot);
+    buffers.rows.addAll(offsets, count, first, enoughRows);
+    buffers.slots.addAll(ofBlock, count, firstSlot, enoughRows);
   }
 
   private SlottedPoints drain() {

@@ -71,6 +71,8 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
       // A wide query waits for any of its workers' pauses. What outlives a task is cached for long,
       // so it is copied twice and not fifteen times. See journal/a-worker-that-does-not-age.md.
       options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:MaxGCPauseMillis=20"));
+      // A thread that refines cards has no core of its own, and spins while a task holds its lock.
+      options.add("-XX:G1ConcRefinementThreads=0");
     } else {
       options.add(startingHeap());
     }
