@@ -147,10 +147,18 @@ final class BackgroundWarmUp {
     };
   }
 
-  /** The same, when the worker's border has moved. */
-  void copyRimsAgain(Snapshot snapshot, Runnable checkpoint) {
-    tablesOfRims = List.of();
-    copyRims(snapshot, checkpoint);
+  /**
+   * Copies the rims of keys that the worker has gained.
+   *
+   * @param guessesIndexes whether to build their likely indexes, most of which no query may use
+   */
+  void extendRims(Snapshot snapshot, boolean guessesIndexes, Runnable checkpoint) {
+    if (guessesIndexes) {
+      tablesOfRims = List.of();
+      copyRims(snapshot, checkpoint);
+    } else {
+      locked(() -> rims.copy(snapshot, KeyRanges.ALL, checkpoint));
+    }
   }
 
   private void guessWhileIdle(Runnable checkpoint) {

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the optimising compiler give way to queries, by Linux's nice values. Once a rehearsal has
+ * Lets the optimising compiler give way to queries, by Linux's nice values. Once a warm-up has
  * compiled the hot code, the rest can wait for idle time, and still gets a tenth of a busy core.
  * The same holds from the start for a node that returns with rows: the compiler takes the hottest
  * methods first, and at equal priority would keep half the core while queries pile up. See

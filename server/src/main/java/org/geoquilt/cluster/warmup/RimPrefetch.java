@@ -79,7 +79,8 @@ final class RimPrefetch {
     }
   }
 
-  private void copy(Snapshot snapshot, KeyRanges kept, Runnable checkpoint) {
+  /** Does the same without the indexes, for a caller whose tasks will build those that they use. */
+  void copy(Snapshot snapshot, KeyRanges kept, Runnable checkpoint) {
     List<Table> tables = LikelyJoins.ofShapes(snapshot.tables());
     rims.forgetAllBut(snapshot.tables().stream().map(Table::log).toList());
     copiedLogs = tables.stream().map(Table::log).toList();

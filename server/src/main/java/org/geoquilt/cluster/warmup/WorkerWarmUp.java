@@ -292,12 +292,11 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
         checkpoint,
         paced -> {
           Snapshot snapshot = asCopied(latest.get(), copies);
-          List<Plan> plans =
-              isNew() ? List.of() : TaskReplay.plansOf(tasks.recentTasks(), snapshot);
-          plans = plans.isEmpty() ? TaskReplay.fetch(rpc, peers, snapshot) : plans;
+          List<Plan> own = isNew() ? List.of() : TaskReplay.plansOf(tasks.recentTasks(), snapshot);
+          List<Plan> plans = own.isEmpty() ? TaskReplay.fetch(rpc, peers, snapshot) : own;
           if (!copies.isEmpty()) {
             prebuilder.buildAll(snapshot, paced);
-            attempt("copying rims", () -> unawaited.copyRimsAgain(snapshot, paced));
+            attempt("copying rims", () -> unawaited.extendRims(snapshot, plans.isEmpty(), paced));
           }
           if (plans.isEmpty()) {
             guessOnNewRows(snapshot, keysAfter, paced);
@@ -362,6 +361,7 @@ public final class WorkerWarmUp implements WarmUpListener, AutoCloseable {
     if (isNew()) {
       tasks.slowStart().release(System.nanoTime());
     }
+    CompilerPriority.lowerOnSmallNode();
     LOG.info("warmed up for {} in {} ms", cause, millisSince(began));
   }
 
