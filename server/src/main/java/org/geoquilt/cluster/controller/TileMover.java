@@ -245,23 +245,22 @@ final class TileMover {
     Layout current = catalog.latest().layout();
     Set<String> givenUp = detector.givenUp(current);
     Runnable supervision = () -> supervise(current, layout, givenUp);
-    fanOut.copy(copies, rate, layout.rangesByWorker(), supervision);
+    Map<String, KeyRanges> keysAfter = changedKeys(current, layout);
+    fanOut.copy(copies, rate, keysAfter, supervision);
     if (!rate.equals(CopyRate.UNLIMITED)) {
-      fanOut.warmUp(givers(current, layout, copies.keySet()), rate, supervision);
+      fanOut.warmUp(
+          Maps.filterKeys(keysAfter, giver -> !copies.containsKey(giver)), rate, supervision);
     }
     ReplicaReports after = fanOut.reports(snapshot.version());
     judgeNewcomers(copies, current.workers(), after);
     return after;
   }
 
-  /** Returns the keys that a target leaves to those workers that lose some, and fetch none. */
-  private static Map<String, KeyRanges> givers(Layout current, Layout target, Set<String> takers) {
+  /** Returns the target's keys of those workers that gain or lose some. Others need no warm-up. */
+  private static Map<String, KeyRanges> changedKeys(Layout current, Layout target) {
     Map<String, KeyRanges> before = current.rangesByWorker();
     return Maps.filterEntries(
-        target.rangesByWorker(),
-        after ->
-            !takers.contains(after.getKey())
-                && !after.getValue().contains(before.getOrDefault(after.getKey(), KeyRanges.NONE)));
+        target.rangesByWorker(), after -> !after.getValue().equals(before.get(after.getKey())));
   }
 
   private void supervise(Layout current, Layout target, Set<String> givenUpBefore) {

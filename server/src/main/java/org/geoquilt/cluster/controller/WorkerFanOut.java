@@ -163,7 +163,7 @@ class WorkerFanOut {
                   worker,
                   copies.get(worker),
                   rate.bytesPerSecond(),
-                  keysAfter.get(worker),
+                  keysAfter.getOrDefault(worker, KeyRanges.NONE),
                   endTurn);
             }
             return worker;

@@ -108,7 +108,7 @@ public interface Replicas {
    * The same. A worker warms up after a throttled copy, and {@code fetched} is called before that,
    * as soon as it needs its peers no more.
    *
-   * @param keysAfter those for whose tasks it warms up
+   * @param keysAfter those for whose tasks it warms up, which may be none
    */
   default void copy(
       String worker,

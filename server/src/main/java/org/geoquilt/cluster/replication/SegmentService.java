@@ -289,7 +289,9 @@ public final class SegmentService implements AutoCloseable {
         .map(Replicas.Copy::log)
         .filter(log -> log.pending().isEmpty())
         .forEach(log -> store.compactor().mergeCopied(log, checkpoint));
-    warmUp.moving(order.copies(), order.keysAfter(), checkpoint);
+    if (!order.keysAfter().isEmpty()) {
+      warmUp.moving(order.copies(), order.keysAfter(), checkpoint);
+    }
     return new EmptyMessage();
   }
 

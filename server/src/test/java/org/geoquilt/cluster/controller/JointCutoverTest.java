@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.geoquilt.catalog.Part;
 import org.geoquilt.catalog.Table;
 import org.geoquilt.cluster.replication.Replicas;
@@ -23,6 +24,7 @@ import org.geoquilt.metadata.zookeeper.MemoryEnsemble;
 import org.geoquilt.storage.store.Inventory;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.Tile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,25 +36,67 @@ class JointCutoverTest implements Replicas {
   private final Catalog catalog = new Catalog(new MemoryEnsemble().connect());
   private final Map<String, Set<Long>> parts = new ConcurrentHashMap<>();
   private final Map<String, Long> incarnations = new ConcurrentHashMap<>();
+  private final WorkerFanOut fanOut = new WorkerFanOut(catalog.members(), this);
+  private final Map<String, KeyRanges> warmUps = new ConcurrentHashMap<>();
   private boolean losesDisk;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void testCutoverDoesNotCountALoadThatARestartedWorkerHadSynced(boolean restarts) {
     losesDisk = restarts;
-    List.of("a", "b", "c", "d").forEach(this::start);
-    load(List.of("a", "b", "c"));
-    WorkerFanOut fanOut = new WorkerFanOut(catalog.members(), this);
-    FailureDetector detector =
-        new FailureDetector(catalog.members(), fanOut, Duration.ofDays(1), () -> 0);
-    TileMover mover =
-        new TileMover(
-            catalog, catalog.tryLead("controller").orElseThrow(), fanOut, detector, _ -> {});
+    TileMover mover = moverAfterALoadOn("a", "b", "c");
 
     boolean moved = mover.move(AFTER, CopyRate.UNLIMITED);
 
     assertThat(fanOut.reports().healthyReplicas(catalog.latest())).containsExactly(2);
     assertThat(moved).isEqualTo(!restarts);
+  }
+
+  /** Worker b only catches up, and worker c gives a quarter of the tile to worker d. */
+  @Test
+  void testJustTheWorkersWhoseKeysChangeWarmUpAndForTheirFutureKeys() {
+    TileMover mover = moverAfterALoadOn("a", "c");
+    Layout target =
+        new Layout(
+            IntStream.range(0, 4)
+                .mapToObj(
+                    at -> new Tile(Cell.ROOT.child(at), 1, List.of("a", "b", at == 0 ? "d" : "c")))
+                .toList());
+
+    mover.move(target, CopyRate.REBUILD);
+
+    KeyRanges moved = KeyRanges.of(Cell.ROOT.child(0));
+    assertThat(warmUps)
+        .isEqualTo(
+            Map.of(
+                "b",
+                KeyRanges.NONE,
+                "c",
+                BEFORE.rangesByWorker().get("c").minus(moved),
+                "d",
+                moved));
+  }
+
+  private TileMover moverAfterALoadOn(String... reached) {
+    List.of("a", "b", "c", "d").forEach(this::start);
+    load(List.of(reached));
+    FailureDetector detector =
+        new FailureDetector(catalog.members(), fanOut, Duration.ofDays(1), () -> 0);
+    return new TileMover(
+        catalog, catalog.tryLead("controller").orElseThrow(), fanOut, detector, _ -> {});
+  }
+
+  @Override
+  public void copy(
+      String worker,
+      List<Copy> copies,
+      long bytesPerSecond,
+      KeyRanges keysAfter,
+      Runnable fetched) {
+    if (bytesPerSecond < Long.MAX_VALUE) {
+      warmUps.put(worker, keysAfter);
+    }
+    copy(worker, copies, bytesPerSecond);
   }
 
   @Override

@@ -1,0 +1,39 @@
+# What a drain cost, and to whom
+
+**Problem.** On 96 machines at f9f836b4, one drain took 68 s and made wide queries wait for up to 11 s, in one burst as it began and another at its cutover.
+
+**Wrong guesses.** That takers and givers merged large segments. No merge in that time was over 20 MiB, because [an earlier change](after-a-move.md) had put those off. And that a copy is dear to make: an export is about a second of CPU for a shard.
+So copies are still written anew for each taker. Passing one file on from mirror to mirror would have saved two thirds of a small cost, and was not built.
+
+## What the workers did
+
+These are parts of one core in ten seconds, on the workers that had no idle time.
+
+| when | who | beside its tasks | cause | changed |
+|---|---|---|---|---|
+| copying | givers | exports 20 to 25%; the tunnel and the host 25 to 35% more than usual. Tasks had 6 to 8% | Each export had a guaranteed third of its own, and none gave way once tasks queued. Sending was not counted | One `BackgroundBudget` for all jobs, in CPU time. An export rests eight times as long as it works, and four times in an overload |
+| warming up | all three mirrors of a taker | indexes 10 to 47%, rims 20%, replayed tasks | A replayed task gave way only when it had ended, and folding a rim never did | Both give way every 4 ms |
+| the cutover | takers | tasks built rollups and indexes | The replay ran on the copied keys alone, which no query asks for. On a saturated taker the warm-up's minute was over before the replay began | It runs on the future keys, after copying their rims. Its limit is 20 s of its own CPU time |
+| the cutover | givers | tasks built the rollups of cut chunks | Givers did not warm up | They replay their own tasks on the keys that they keep |
+| after it | givers | rims 19%, in a dozen steps; tasks built their indexes | All mirrors gave up the shapes beyond their new border in the same second | They keep the rows until they have those rims (`TrimDelay`) |
+
+A worker that only caught up with a feed during a move also warmed up, and takers did so a second time for what open transactions handed over. Now only a worker whose keys change does.
+
+## Options that lost, on paper
+
+| option | |
+|---|---|
+| hide the keys in transit from tasks that do not ask for them | It would have kept a rollup's key from changing at each step of a move. Rollups got names that survive that, so it was not needed |
+| cut over one mirror at a time | Each step makes further sets of replicas, whose tasks have other keys again |
+| copy a giver's rims before the cutover | A rim is never fetched from the worker's own mirrors. After the cutover the keys have another owner, and the usual way works |
+| one job at a time | A job that waits for its peer would hold up all the others |
+
+## What it costs
+
+- A move waits for its warm-ups to end. On workers that are never idle, those get a quarter of the time, and exports a ninth to a fifth. So a move or the repair of an emptied disk can take minutes longer there. A tile on its last replica is still copied at full speed.
+- A giver frees its room up to two minutes later, unless its disk is short.
+- A large write beside queries now shares its third with the merges and copies.
+
+## What is left
+
+Rows that are loaded during a warm-up come at the cutover without their indexes. A giver's rollups of scanned shapes are built again when it gives up its rows.
