@@ -285,6 +285,20 @@ class FaithfulRestoreTest extends RestoreFixture {
     }
   }
 
+  @Test
+  void testRestoredDefaultThatReadsThePastIsPointedOut() throws Exception {
+    sql.run("CREATE USER historian; ALTER ROLE historian SET geoquilt.as_of = 'season'");
+    try (Connection connection = cluster.connect()) {
+      trip.backUp(backup);
+      sql.run("DROP USER historian");
+      List<String> remarks = new ArrayList<>();
+      new Restore(connection, backup, remarks::add).run();
+      assertThat(remarks).singleElement().asString().contains("no history", "historian", "season");
+    } finally {
+      sql.run("DROP USER IF EXISTS historian");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -28,6 +28,7 @@ record SavedRoles(
   /** A transaction can change users only so often. */
   private static final int DEFINITIONS_A_COMMIT = 500;
 
+  private static final String SETS_AS_OF = " SET \"geoquilt\".\"as_of\" ";
   private static final Pattern NAME = Pattern.compile("\"((?:[^\"]|\"\")++)\"");
   private static final Pattern BEFORE_LITERAL = Pattern.compile("(?:\"[^\"]*+\"|[^\"']++)*+");
 
@@ -71,6 +72,9 @@ record SavedRoles(
         missing
             .computeIfAbsent(each.name(), _ -> new ArrayList<>())
             .add(withAllowedLogin(each, remarks));
+        if (each.kind().equals("setting") && parameter(each.sql()).contains(SETS_AS_OF)) {
+          remarks.add("Warning: a backup has no history, so this default may make queries fail: " + each.sql());
+        }
       } else if (each.kind().equals("setting") && !settings.contains(each.sql())) {
         remarks.add("Left out, as the cluster has that user or parameter: " + each.sql());
       }
