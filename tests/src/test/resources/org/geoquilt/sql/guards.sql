@@ -170,3 +170,11 @@ SELECT to_json(x), (SELECT to_json(x)), to_json(y), to_json(z) FROM a x(p, q) LE
   -- (to_json json, to_json json, to_json json, to_json json) [{"id":1,"k":1,"v":10,"s":"x"}|{"id":1,"k":1,"v":10,"s":"x"}|{"id":1,"k":1,"w":1.5,"s":"x"}|{"u":1,"day":"2020-01-01","Mixed Case":"p","value":1}]
 WITH w AS (SELECT k FROM c WHERE k = 1) SELECT to_json(x), to_json(y) FROM w x(p) LEFT JOIN (SELECT * FROM c) y(q) ON p = q
   -- (to_json json, to_json json) [{"p":1}|{"q":1,"day":"2020-01-01","Mixed Case":"p","value":1}]
+SELECT CASE WHEN i > 1 THEN generate_series(1, 3) ELSE 0 END FROM generate_series(1, 2) i
+  -- error 0A000
+SELECT CASE i WHEN 1 THEN 0 ELSE 1 + unnest(ARRAY[1, 2]) END FROM generate_series(1, 2) i
+  -- error 0A000
+SELECT coalesce(i, generate_series(1, 3)) FROM generate_series(1, 2) i
+  -- error 0A000
+SELECT generate_series(1, CASE WHEN i > 1 THEN coalesce(i, 0) ELSE 0 END) AS n FROM generate_series(1, 2) i
+  -- (n int4) [1, 2]

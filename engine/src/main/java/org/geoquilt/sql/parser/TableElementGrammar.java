@@ -1,5 +1,6 @@
 package org.geoquilt.sql.parser;
 
+import org.geoquilt.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -156,7 +157,13 @@ final class TableElementGrammar {
             serial != null,
             serial != null);
     List<Consumer<TableDefinitionEditor>> changes = new ArrayList<>();
-    while (!tokens.atEnd() && !tokens.atAny(",", ")")) {
+    for (int sources = 0; !tokens.atEnd() && !tokens.atAny(",", ")"); ) {
+      if (tokens.atAny("default", "generated") && ++sources > 1) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "column \"%s\" has more than one default, identity or generation expression"
+                .formatted(name));
+      }
       changes.add(qualifier(name));
     }
     return editor -> {

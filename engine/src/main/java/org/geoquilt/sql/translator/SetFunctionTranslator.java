@@ -40,6 +40,12 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
 
   /** Gives the row the value of each such call among these. Inner calls go first. */
   void addAll(List<RexNode> values) {
+    // It would repeat the rows that do not take its branch too.
+    if (OpaqueCalls.find(values, SetFunctionTranslator::isConditional).stream()
+        .anyMatch(choice -> OpaqueCalls.count(choice, SetFunctionTranslator::isOne) > 0)) {
+      throw SqlException.unsupported(
+          "a set-returning function in CASE or COALESCE", "Move it into a LATERAL item of FROM.");
+    }
     List<RexNode> calls = OpaqueCalls.find(values, SetFunctionTranslator::isOne);
 
     List<RexNode> counters =
@@ -169,5 +175,11 @@ record SetFunctionTranslator(ExpressionTranslator expressions, boolean ordered) 
       row().reorder(PlanBuilder.concat(row().order(), SortKey.ascending(List.of(value + 1))));
     }
     return new Expr.Input(value, type);
+  }
+
+  private static boolean isConditional(CallMeaning meaning) {
+    return meaning instanceof CallMeaning.SimpleCase
+        || (meaning instanceof CallMeaning.Function(String name)
+            && (name.equals("case") || name.equals("coalesce")));
   }
 }
