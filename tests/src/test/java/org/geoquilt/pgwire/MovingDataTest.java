@@ -207,6 +207,8 @@ class MovingDataTest {
           WHERE day > '03/04/2024' AND kind <> '03/04/2024';
         CREATE VIEW grouped AS SELECT seen >= '2024-06-01' AS late, min(kind || '2024-06-01') AS said
           FROM nests GROUP BY seen >= '2024-06-01';
+        CREATE VIEW once AS SELECT kind, '03/04/2024' IN (day, kind) AS a, '03/04/2024' NOT IN (kind, day) AS b,
+          '03/04/2024' BETWEEN day AND kind AS c, ('03/04/2024' NOT BETWEEN day + 1 AND kind) AS d FROM nests;
         CREATE MATERIALIZED VIEW total AS SELECT counted('LINESTRING(0 0,5 5)'::geometry);
         GRANT SELECT ON nests TO warden; ALTER TABLE nests ENABLE ROW LEVEL SECURITY;
         CREATE POLICY every ON nests USING (true);
@@ -217,7 +219,7 @@ class MovingDataTest {
     String question =
         """
         TABLE june; TABLE spring; TABLE total; SELECT counted('POINT(1 1)');
-        TABLE twice; TABLE grouped ORDER BY 1;
+        TABLE twice; TABLE grouped ORDER BY 1; TABLE once;
         BEGIN; INSERT INTO kept DEFAULT VALUES RETURNING seen = '2024-06-01 00:00+00', day; ROLLBACK;
         SET ROLE warden; SELECT kind FROM kept""";
     String expected = sql(geoquilt, question);

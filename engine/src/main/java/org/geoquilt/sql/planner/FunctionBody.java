@@ -1,5 +1,6 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.ExpressionSpans;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
@@ -61,6 +62,14 @@ final class FunctionBody {
 
   static NodeFactory parse(List<Token> query) {
     return parse(new Tokens(query));
+  }
+
+  /** Returns where the expressions of a query stand. */
+  static ExpressionSpans spansOf(List<Token> query) {
+    NodeFactory nodes = new NodeFactory();
+    nodes.spans().enable();
+    new QueryGrammar(new Tokens(query), nodes).query();
+    return nodes.spans();
   }
 
   static NodeFactory parse(Tokens query) {

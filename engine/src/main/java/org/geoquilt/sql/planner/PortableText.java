@@ -205,11 +205,16 @@ public record PortableText(NameEnvironment session) {
     return fixing
         .apply(query)
         .or(
-            () ->
-                SharedLiterals.rewrite(
-                    query,
-                    TimeLiterals.withSeveralTypes(() -> planning.apply(query)),
-                    text -> planning.apply(text).flatMap(_ -> fixing.apply(text))))
+            () -> {
+              Set<String> shared = TimeLiterals.withSeveralTypes(() -> planning.apply(query));
+              Function<List<Token>, Optional<List<Token>>> byMentions =
+                  whole ->
+                      SharedLiterals.rewrite(
+                          whole, shared, text -> planning.apply(text).flatMap(_ -> fixing.apply(text)));
+              return byMentions
+                  .apply(query)
+                  .or(() -> unlessRefused(() -> SharedLiterals.repeated(query, shared)).flatMap(byMentions));
+            })
         .orElse(query);
   }
 

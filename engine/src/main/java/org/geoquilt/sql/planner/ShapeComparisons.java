@@ -40,14 +40,13 @@ final class ShapeComparisons {
 
   private final List<Token> query;
   private final ExpressionSpans spans;
+
+  /** Each comes after those within it. */
   private final List<Comparison> comparisons = new ArrayList<>();
 
   private ShapeComparisons(List<Token> query) {
     this.query = query;
-    NodeFactory nodes = new NodeFactory();
-    spans = nodes.spans();
-    spans.enable();
-    new QueryGrammar(new Tokens(query), nodes).query();
+    spans = FunctionBody.spansOf(query);
     spans.expressions().forEach(node -> collect(node, spans.of(node).orElseThrow()));
   }
 
@@ -124,18 +123,18 @@ final class ShapeComparisons {
 
   private Optional<List<Token>> respell(
       Function<Span, String> probeOf, Function<List<Token>, Optional<Map<String, Type>>> describe) {
-    Edits probed = new Edits();
-    for (Comparison comparison : comparisons) {
+    TokenEdits probed = new TokenEdits(query);
+    for (Comparison comparison : comparisons.reversed()) {
       for (Span operand : comparison.operands) {
-        probed.wrap(operand, Quoting.name(probeOf.apply(operand)) + "(", ")");
+        probed.enclose(operand.start(), operand.end(), Quoting.name(probeOf.apply(operand)) + "(", ")");
       }
     }
     return describe
         .apply(probed.result())
         .map(
             types -> {
-              Edits edits = new Edits();
-              for (Comparison comparison : comparisons) {
+              TokenEdits edits = new TokenEdits(query);
+              for (Comparison comparison : comparisons.reversed()) {
                 comparison.operands.stream()
                     .map(operand -> types.getOrDefault(probeOf.apply(operand), Type.UNKNOWN))
                     .filter(Type::isSpatial)
@@ -146,53 +145,31 @@ final class ShapeComparisons {
             });
   }
 
-  private void respell(Comparison comparison, String cast, Edits edits) {
+  private void respell(Comparison comparison, String cast, TokenEdits edits) {
     CallMeaning meaning = OpaqueOperator.meaningOf(comparison.call);
     if (meaning instanceof CallMeaning.ArrayComparison || meaning instanceof CallMeaning.Subquery) {
       qualifyQuantified(comparison, edits);
       return;
     }
-    comparison.operands.forEach(operand -> edits.wrap(operand, "(", ")" + cast + "::bytea"));
     if (meaning.equals(new CallMeaning.Function("nullif"))) {
-      edits.wrap(comparison.whole, "(", ")" + cast);
+      edits.enclose(comparison.whole.start(), comparison.whole.end(), "(", ")" + cast);
     }
+    comparison.operands.forEach(operand -> edits.enclose(operand.start(), operand.end(), "(", ")" + cast + "::bytea"));
   }
 
   /** PostGIS has no {@code <>}, so that becomes the negation of {@code =}. */
-  private void qualifyQuantified(Comparison comparison, Edits edits) {
+  private void qualifyQuantified(Comparison comparison, TokenEdits edits) {
     int at = comparison.operands.getFirst().end();
     Token operator = query.get(at);
     if (operator.is("not") || operator.is("<>")) {
       edits.replace(at, "OPERATOR(public.=)");
       edits.replace(
           at + 1, query.get(at + 1).is("in") || query.get(at + 1).is("all") ? "ANY" : "ALL");
-      edits.wrap(comparison.whole, "(NOT (", "))");
+      edits.enclose(comparison.whole.start(), comparison.whole.end(), "(NOT (", "))");
     } else if (operator.is("in")) {
       edits.replace(at, "OPERATOR(public.=) ANY");
     } else if (operator.kind() == Token.Kind.OPERATOR) {
       edits.replace(at, "OPERATOR(public." + operator.text() + ")");
-    }
-  }
-
-  /** Changes to the query, by its positions. Of two wrappings the later is the outer. */
-  private final class Edits {
-    private final Map<Integer, List<Token>> changed = new HashMap<>();
-
-    private List<Token> at(int position) {
-      return changed.computeIfAbsent(position, _ -> new ArrayList<>(List.of(query.get(position))));
-    }
-
-    void replace(int position, String text) {
-      changed.put(position, new ArrayList<>(Lexer.tokens(text)));
-    }
-
-    void wrap(Span span, String before, String after) {
-      at(span.start()).addAll(0, Lexer.tokens(before));
-      at(span.end() - 1).addAll(Lexer.tokens(after));
-    }
-
-    List<Token> result() {
-      return IntStream.range(0, query.size()).boxed().flatMap(each -> at(each).stream()).toList();
     }
   }
 }

@@ -1,5 +1,11 @@
 package org.geoquilt.sql.planner;
 
+import org.geoquilt.sql.tree.OpaqueOperator;
+import org.geoquilt.sql.tree.ExpressionSpans.Span;
+import org.geoquilt.sql.tree.ExpressionSpans;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +48,58 @@ final class SharedLiterals {
         .map(spaces -> padded(text, mentions, spaces))
         .flatMap(padded -> rewriting.apply(padded).map(to -> changes(text, padded, to)).stream())
         .findFirst();
+  }
+
+  /**
+   * Spells out each {@code IN} and {@code BETWEEN} that tests one of these literals, so that each
+   * comparison has a mention of its own.
+   */
+  static List<Token> repeated(List<Token> text, Set<String> literals) {
+    ExpressionSpans spans = FunctionBody.spansOf(text);
+    TokenEdits edits = new TokenEdits(text);
+    for (SqlNode node : spans.expressions().reversed()) {
+      boolean isNegated = isCallOf(node, "not") && spans.of(operandsOf(node).getFirst()).isEmpty();
+      SqlNode test = isNegated ? operandsOf(node).getFirst() : node;
+      boolean isRange = new CallMeaning.Between(false).equals(OpaqueOperator.meaningOf(test));
+      List<Span> parts =
+          isRange || isCallOf(test, "in")
+              ? operandsOf(test).stream().map(each -> spans.of(each).orElseThrow()).toList()
+              : List.of();
+      if (parts.isEmpty() || !isOneOf(literals, text, parts.getFirst())) {
+        continue;
+      }
+      String literal = Token.written(text.subList(parts.getFirst().start(), parts.getFirst().end()));
+      edits.enclose(
+          parts.getFirst().start(),
+          parts.getLast().end(),
+          isNegated ? "(NOT (" : "((",
+          isRange ? ")))" : "))");
+      for (int part = 1; part < parts.size(); part++) {
+        int gap = parts.get(part - 1).end();
+        IntStream.range(gap, parts.get(part).start()).forEach(at -> edits.replace(at, ""));
+        String next = isRange ? ") AND %s <= (" : ") OR %s = (";
+        edits.replace(gap, part > 1 ? next.formatted(literal) : isRange ? ">= (" : "= (");
+      }
+    }
+    return edits.result();
+  }
+
+  private static boolean isOneOf(Set<String> literals, List<Token> text, Span operand) {
+    List<Token> bare =
+        text.subList(operand.start(), operand.end()).stream()
+            .filter(token -> !token.is("(") && !token.is(")"))
+            .toList();
+    return bare.size() == 1
+        && bare.getFirst().kind() == Token.Kind.STRING
+        && literals.contains(bare.getFirst().text());
+  }
+
+  private static boolean isCallOf(SqlNode node, String function) {
+    return new CallMeaning.Function(function).equals(OpaqueOperator.meaningOf(node));
+  }
+
+  private static List<SqlNode> operandsOf(SqlNode node) {
+    return ((SqlCall) node).getOperandList();
   }
 
   private static List<Token> padded(List<Token> text, int[] mentions, IntUnaryOperator spaces) {

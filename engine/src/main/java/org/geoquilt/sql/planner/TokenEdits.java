@@ -36,6 +36,11 @@ final class TokenEdits {
     }
   }
 
+  /** Puts SQL, which may be empty, in place of one token. */
+  void replace(int position, String sql) {
+    instead.put(position, sql);
+  }
+
   /** Puts SQL around the tokens from the start to before the end. Outer ranges must come first. */
   void enclose(int start, int end, String opening, String closing) {
     before.merge(start, opening, (outer, inner) -> outer + " " + inner);
