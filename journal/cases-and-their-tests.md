@@ -51,6 +51,7 @@ Both are `Nodes` of `faults/blackbox/nodes.py`, which signals and kills.
 | [drawn-numbers-reveal-hidden-places](bugs/drawn-numbers-reveal-hidden-places.md) | `HiddenOrderTest` |
 | [drop-index-fails-open-writers](bugs/drop-index-fails-open-writers.md) | `LockWaitsTest.testDropOfAKeyOrADefaultWaitsForWriters` |
 | [dump-loses-rules-that-call-functions](bugs/dump-changes-rules.md) | `MovingDataTest.testRulesMeanTheSameAfterADump` |
+| [dumped-views-do-not-load](bugs/dumped-views-do-not-load.md) | `MovingDataTest.testViewsThatCompareShapesGoOutAndComeBack` |
 | [dump-of-an-audited-table-is-refused](bugs/dump-changes-rules.md) | `MovingDataTest.testRulesMeanTheSameAfterADump` |
 | [dump-puts-a-table-before-its-constant](bugs/dump-puts-a-table-before-its-constant.md) | `RuleConstantsTest.testDumpLearnsWhichTableMustComeFirst` |
 | [dump-shifts-dates-of-rules](bugs/dump-changes-rules.md) | `MovingDataTest.testRulesMeanTheSameAfterADump` |

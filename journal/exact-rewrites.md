@@ -24,6 +24,7 @@ A group with mixed SRIDs or dimensions is united at once, and a collection of su
 - **Exact sums for every collection.** This was built first. The area of the United States, which has ten parts, then differed from PostGIS's in its last digit, and an existing test compares psql's output byte for byte. Hence the 64 members.
 - **Measuring in the optimiser's way wherever `ST_Area(ST_Union(...))` is written.** The area would then differ from that of the stored union.
 - The first random test passed with one cell, because a cell was meant to hold 1,024 shapes whatever `gather_rows` said. That number now follows the setting, so small tables reach several levels.
+- **The envelope of a union from its shapes' boxes, where all are valid polygons.** It is not exact even then. Of 3,000 groups of four valid triangles that nearly coincide, 180 had a union with another envelope than their collection. An overlay rounds and snaps, and only running it tells where. Uniting just the outermost shapes is another overlay, so it proves nothing either.
 
 ## Cost
 

@@ -29,6 +29,16 @@ The optimiser reads summaries in dozens of places, so it is blinded once, as und
 
 The role `reader` already sees the tiles and their weights, which removed rows have shaped. It can still trace such rows by errors and time, as PostgreSQL's readers can by estimates and timing until a vacuum. The manual says so.
 
+Treating that role like the others would end the leak by errors, and was measured with a role that has only grants. One worker had 10 million sightings, of which one was deleted. The roles ran by turns, three times.
+
+| query | `reader` | blind |
+|---|--:|--:|
+| 120 of Atlas's, in all | 0.5 to 0.6 s | 0.6 s |
+| the sightings of one reserve with `species % 7 = 1` | 3 to 14 ms | 21 to 119 ms |
+| the same with a `LIKE` on a computed text | 4 to 30 ms | 1,300 to 1,900 ms |
+
+The last two grow with the table, since the condition is first tried on all of it. One correction would so cost every analyst a scan, while tiles and time would still tell. So it stays. Running a failed query again, with each condition after all joins, would cost nothing otherwise, and was not built.
+
 ## What is left
 
 - That a table has lost rows is no secret, since its extent then vanishes. It stays so until the table is rewritten.

@@ -12,7 +12,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `foreign-segment-of-0.1-is-believed` | A lone worker believes another cluster's file of release 0.1. | [Other replicas are asked](bugs/foreign-segment-of-0.1-is-believed.md). Without any, nothing tells the files apart. |
 | **Hidden places and logins** | | |
 | `stored-cells-order-groups` | A stored column of cells or longitudes orders the groups of a query that hides it, as a sorted grouping does in PostgreSQL. | Ordering all groups by their first rows [broke lines through days](bugs/stored-cells-order-groups.md). |
-| `reader-traces-removed-rows` | The role `reader` can trace where removed rows lay, by tiles, time and errors. | [Roles with only grants cannot](one-door.md). |
+| `reader-traces-removed-rows` | The role `reader` can trace where removed rows lay, by tiles, time and errors. | Roles with only grants cannot. The same defence [makes some joins 300 times slower](one-door.md), and leaves tiles and time. |
 | `floods-keep-logins-out` | A flood with varied user names keeps first logins out. | [Users who have logged in before are spared](bugs/floods-keep-logins-out.md). |
 | **Wrong answers** | | |
 | `lost-column-of-0.3-shows-in-another` | After a forced recovery, a lost column shows in a later one if 0.3 added both. | [The stored data cannot tell them apart](column-ids.md). |
@@ -23,7 +23,7 @@ Each is marked `@KnownBug` in the suite, or is listed in `faults/cases/expected-
 | `definitions-conflict-where-postgresql-waits` | Schemas, functions and grants take no locks, so their changes get 40001 where PostgreSQL waits. | [Lone statements are retried](bugs/definitions-conflict-where-postgresql-waits.md). |
 | `waiter-fails-after-two-changes-of-type` | A second change of type right behind a first gives a waiting `RETURNING` 0A000. | [One change is mended](bugs/waiter-fails-after-a-change-of-type.md). |
 | `failed-commit-is-repeated-behind-a-pooler` | Behind a transaction pooler, one client's failed `COMMIT` is repeated to another of the same application name, if that sends `COMMIT` without `BEGIN`. | [Nothing tells such clients apart](bugs/failed-commit-is-repeated-behind-a-pooler.md). |
-| `dumped-views-do-not-load` | Views that compare geometries by `<>`, `IN`, `ANY`, `nullif`, `USING`, rows or a simple `CASE` do not load into PostGIS. | Only [named arguments](bugs/dump-loses-a-table-by-its-default.md) are mended. |
+| `dumped-join-on-shapes-does-not-load` | A view that joins by `USING` or `NATURAL` on a shape, or looks for a row with a shape in a subquery, does not load into PostGIS. | [All other comparisons are mended](bugs/dumped-views-do-not-load.md). |
 | `appends-can-conflict` | An explicit `nextval` gets 40001 beside a restart of its sequence. | [A column's own sequence is mended](bugs/appends-can-conflict.md). |
 | `rollback-to-ends-the-connection` | It does so among over 1,500 savepoints of different names. | [Savepoints of one name are mended](bugs/rollback-to-ends-the-connection.md). |
 | `serial-of-0.2-leaves-an-unowned-sequence` | A serial column of 0.2 whose default was dropped leaves a sequence that nobody owns. | [The stored data cannot tell its owner](bugs/serial-of-0.2-leaves-an-unowned-sequence.md). |
@@ -36,7 +36,6 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 | name | what goes wrong |
 |---|---|
-| `hole-in-an-unsynced-batch-stops-the-cluster` | After a power loss, [a lost page of an unacknowledged write](bugs/hole-in-an-unsynced-batch-stops-the-cluster.md) counts as damage on all coordinators. |
 | `paused-gateway-loses-its-snapshots` | Without history, a gateway's open snapshots are purged after a pause of over 10 s, and the error advises dropping the table. |
 | `silent-gateway-lines-up-logins` | Beside a paused gateway, each login of a user with a `CONNECTION LIMIT` waits 2 s longer than the last. |
 | `cut-off-gateway-fails-statements-late` | Statements at a cut-off gateway fail after up to 37 s, where the manual says 25. |
@@ -53,19 +52,19 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 **Lost data**
 
 - A lone gateway [cannot tell a copy of an external ZooKeeper](bugs/copy-of-an-external-zookeeper.md) if it reaches no worker at its start.
-- Under a quota that the free space does not show, [a user's lasting rows can displace history](bugs/users-rows-end-all-history.md). A test needs a real quota.
+- Under a quota that the free space does not show, [a user's lasting rows can displace](bugs/users-rows-end-all-history.md) the history beyond its reserve, or all of it if small loads fill the quota before any larger write meets it. A test needs a real quota.
 - A CSV file that is [cut at a line's end, or in a short file](bugs/cut-csv-loads-with-only-a-note.md), still loads. The labels of a table that 0.5 has rewritten [are believed by a restore](bugs/restore-keeps-the-label-of-a-rewritten-table.md).
 - Two loaders of 0.1 get 23G01 for each other's labels, and a backup of 0.3 lacks a label of 0.2 in the form `producer:NAME:N`. A snapshot lacks what history gave up before it was named. The stored data allows no fix.
 
 **Wrong answers**
 
-- With `--zookeeper`, the clock of that ensemble's leader alone dates commits. Serial numbers that wrapped in a narrow lane of an old segment [keep their wrong bounds](bugs/wide-serial-numbers-escape-filters.md).
-- A commit in the moment between a coordinator's start and the record of a forced recovery [takes a lost version's number](versions-and-times.md). That was only read.
-- A first page without `OFFSET 0` takes any rows, and a view that picks among tied groups of shapes [may pick others in a saved result](same-rows-twice.md). SQL allows both.
-- The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations. None stores other rows without an error.
+- With `--zookeeper`, a leader's clock that is steadily wrong dates all commits wrongly, though [no time changes its meaning](bugs/external-clock-changes-a-time.md). Wrapped serial numbers that an earlier release [cut in a merge](bugs/wide-serial-numbers-escape-filters.md) cannot be mended.
+- A coordinator that was not forced, and leads forced ones, [can take a commit](bugs/commit-precedes-a-forced-recovery.md) before they record the loss. That was only read.
+- A first page without `OFFSET 0` takes any rows, and a view that picks among tied groups of shapes [may pick others in a saved result](same-rows-twice.md). SQL allows both, and ordering every page was measured at up to 45 times the cost.
+- The [isolation specs](isolation-specs.md) differ from PostgreSQL in 18 of 110 permutations, by not waiting or by an error. None stores other rows.
 - The Z that an overlay guesses, some subdivisions, the ties of a concave hull, and 2 of 52,000 polygons of vector tiles [differ from PostGIS](bugs/small-shape-differences.md), whose own answer there changes with the order of the vertices.
-- PostgreSQL rejects [194 statements of its suite](regress-before-release-0.4.md) that are answered here.
-- A `regclass` name of release 0.3 stays a name if two schemas could be meant, or if its default also calls a sequence. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if one mention of it is read as two types.
+- PostgreSQL rejects about 200 statements of its suite that are answered here. Those that [dropped a clause](bugs/answers-that-drop-a-clause.md) are mended, and the others have one plain meaning or none.
+- A `regclass` name of release 0.3 stays a name if two schemas could be meant, which the stored data cannot tell. For the same reason [a body of 0.4 or 0.5](bugs/replaced-body-of-0.3-calls-a-new-built-in.md) can call a later function of a built-in name. A dump [keeps a literal as typed](bugs/dump-changes-rules.md) if a simple `CASE` reads it as time and as text.
 
 **Security**
 
@@ -84,7 +83,6 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 - A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
 - On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step.
-- On heaps of 512 MiB, a multipoint of 12 MB or an array of 4 MB that 0.5 stored gets 54000 when another column is updated or dropped. The [limit of a row](bugs/row-grows-past-its-limit-and-stops-backups.md) now counts its size in memory.
 - New statements wait for a commit that is being synced, so they stall while most of the catalog's disks do. The first spill that meets a shared quota can stall all statements briefly.
 - A large load waits for merges before it releases its locks, and a load's sketches and sample count against nobody's memory. `ALTER TABLE ... SET DEFAULT` needs brackets around an `AND`.
 - `AddRasterConstraints` adds nothing, with a warning.
@@ -100,9 +98,9 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 ## Slower than release 0.5
 
-- Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
+- Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, for which no exact shortcut was found, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
 - `LIMIT 10` under a policy [takes about twice as long](one-barrier.md), and that grows with the table. A whole union of 60,000 overlapping polygons takes 2.1 s in place of 1.0.
-- A nearest search whose `row_number()` has fewer keys than its `ORDER BY` is 10 to 35 times slower. It was wrong on ties.
+- A nearest search whose `row_number()` has fewer keys than its `ORDER BY` [takes half as long again](bugs/limit-changes-the-row-numbers-of-equally-near-rows.md). It was wrong on ties.
 
 ## Slower than release 0.4
 
@@ -125,7 +123,7 @@ These were seen once, or only read. The pages on [storage](leads-storage.md), [t
 
 - **Transactions.** On starved cores, gateways took live committers for failed, and an upsert took 160 s. A lone `INSERT` got 40P01 just after its gateway's restart; [a race that could cause that](bugs/late-declaration-makes-a-deadlock.md) is mended.
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
-- **Release 0.6.** A restored default of `geoquilt.as_of` may name a snapshot that the restore lacks, and a repeated restore may count logins twice. A longitude of 500 is loaded beside a generated geometry. `currval` runs ahead after `FETCH 1` of a cursor that draws.
-  Zeros in the synced part of the catalog's log may end it silently. A load between a copied past version and the copy itself looks unguarded. A CSV file that is cut inside a doubled quote loads with a note. `WriteSet.savepoint` does not take back its guards. `function-of-names-spoils-an-old-backup` once ended without a verdict.
+- **Release 0.6.** A repeated restore may count logins twice. A longitude of 500 is loaded beside a generated geometry. `currval` runs ahead after `FETCH 1` of a cursor that draws.
+  `function-of-names-spoils-an-old-backup` once ended without a verdict.
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
 - **Not yet tried by an independent test:** the last fixes of `load`, of views over closed tables and of history's threshold; heap shares and floods, the fixes for crowded and crawling disks, torn sectors in logs of 0.3, and a restore that is killed in its commit.

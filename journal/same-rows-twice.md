@@ -18,7 +18,7 @@
 - **Compute a shared part once.** It needs a node with several readers in the exchanges, with retries and spills. It stops filters from reaching a CTE's tables. And it would not cover a subquery that is written twice, the several plans of a `MERGE`, or a temporary table that is compared with its query.
 - **A fence around each copied part,** so that all copies are planned alike. Every rule that copies would have to remember it, which is the mistake that was made. A view read by two statements would still differ.
 - **Breaking a nearest search's ties by all columns before pruning.** Every column of the side would travel with every candidate. The logical order is one or two integers.
-- **Ordering every `LIMIT`.** `SELECT * FROM huge LIMIT 10` would scan the table. So the first page of a listing must say `OFFSET 0` to fit the later ones.
+- **Ordering every `LIMIT`.** `SELECT * FROM huge LIMIT 10` would scan the table. So the first page of a listing must say `OFFSET 0` to fit the later ones. On 2 million rows and one worker, that took 0.08 s in place of 0.07 without a condition, 0.5 in place of 0.04 with a cheap one, and 3.7 in place of 0.08 with a buffer of each point. Ordering only small tables would hide the matter until a table has grown.
 
 ## Cost
 

@@ -903,6 +903,7 @@ A catalog was left empty, a setting was ignored, or a rule of typing was simplif
 - [adbc-reads-raw-bytes](adbc-reads-raw-bytes.md)
 - [aggregate-of-a-column-named-like-a-relation](aggregate-of-a-column-named-like-a-relation.md)
 - [alias-of-a-function-means-a-row](alias-of-a-function-means-a-row.md)
+- [answers-that-drop-a-clause](answers-that-drop-a-clause.md)
 - [array-cast-spoils-backups-and-catalogs](array-cast-spoils-backups-and-catalogs.md)
 - [arrays-made-from-a-vector](arrays-made-from-a-vector.md)
 - [between-gives-a-parameter-two-types](between-gives-a-parameter-two-types.md)

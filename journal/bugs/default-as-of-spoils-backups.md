@@ -11,3 +11,5 @@
 **Cost.** None. A backup that release 0.5 took under such a default stays wrong, so start a new chain.
 
 **Test.** `FaithfulRestoreTest.testDefaultOfAllRolesChangesNeitherABackupNorItsRestore` failed for this parameter without the fix.
+
+**A restored default.** A backup has no history, so a restored default of `geoquilt.as_of` names nothing. Tried with a name, a version and a time, the role's queries failed with 42704 or 72000, and none gave other rows. Leaving the default out would show that role the present without a word, so it stays, and `restore` warns of it. `FaithfulRestoreTest.testRestoredDefaultThatReadsThePastIsPointedOut` failed without the warning.

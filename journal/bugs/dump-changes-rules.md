@@ -16,4 +16,6 @@ That fix put a body that groups by a primary key before the key, as a second ind
 
 **A literal with two types.** Planning reports types by a literal's text, so `'03/04/2024'` as a date and as a text could not be told apart, and all of that definition's times were dumped as typed. `SharedLiterals` now plans the text again with another number of trailing spaces in each mention. If that does not plan, as when `GROUP BY` repeats an expression, it tries divisions of the mentions into two sets. Carrying positions through Calcite would be exact, but touches every place that reads a literal. Two views in `testRulesMeanTheSameAfterADump` failed without the fix.
 
-**Left.** A literal stays as typed if one mention is read as two types, or if it has over eight mentions of which `GROUP BY` repeats some.
+A mention that `IN` or `BETWEEN` reads as two types is now repeated for each comparison. The view `once` in that test failed without it.
+
+**Left.** A literal stays as typed if a simple `CASE` or `BETWEEN SYMMETRIC` reads one mention as time and as text, or if it has over eight mentions of which `GROUP BY` repeats some.

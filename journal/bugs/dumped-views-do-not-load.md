@@ -11,6 +11,6 @@ Making the dump keep `public` in its search path lost. It would need a false ans
 
 **Cost.** A dump plans a definition with such a comparison once or twice more. The loaded view reads less well.
 
-**What is left.** A join by `USING` or `NATURAL` on a shape, and a row with a shape `IN` a subquery, still do not load. psql reports the error.
+**What is left.** A join by `USING` or `NATURAL` on a shape, and a row with a shape `IN` a subquery, still do not load (`dumped-join-on-shapes-does-not-load`). The first needs the columns of both sides, which the text does not have. psql reports the error.
 
 **Test.** `MovingDataTest.testViewsThatCompareShapesGoOutAndComeBack` loads eleven views into PostGIS and back into Geoquilt, and compares their rows. It failed without the fix.

@@ -15,6 +15,6 @@
 | A mark only for batches of several records | Its page can be among those that the power loss drops |
 | A field in each record | ZooKeeper reads whatever follows a transaction as its digest |
 
-**Cost.** Each sync writes one page more, and each new log takes two more syncs. After a power loss the mark may lack the last synced batch, so damage within that batch passes for a torn end, as damage to the last record always did. The logs of earlier releases have no mark, and keep the old rule.
+**Cost.** Each sync writes one page more. In a bare loop of appends, by turns, the median sync took 0.19, 0.15 and 0.17 ms without that, and 0.19, 0.18 and 0.20 with it. And each new log takes two more syncs. After a power loss the mark may lack the last synced batch, so damage within that batch passes for a torn end, as damage to the last record always did. The logs of earlier releases have no mark, and keep the old rule.
 
 **Test.** `SyncMarkTest.testHolesInAnUnsyncedBatchLeaveAllSyncedRecords` failed without the fix. Its first form passed, since its holes always took a record's last byte, which ZooKeeper [takes for the end](zeros-end-the-catalogs-log.md). The case of this name in `faults/cases` holds.

@@ -6,8 +6,16 @@
 
 **Cause.** `WindowedLimit` moved the limit below the window whenever the sort began with the order of the window. That is right for ranks, but `row_number()` also counts the peers before a row.
 
-**Fix.** The limit moves only if the two orders also break their ties alike. Otherwise a nearest search finds the distance of the last row, and the window gets all rows within it.
+**Fix.** The limit moves only if the two orders also break their ties alike. Otherwise the window gets all rows that are as near as the last.
 
-**Cost.** That second plan searches three times, by distinct places. For 40,000 points and 60,000 polygons it took 21 s, where the wrong answer took 0.6; an independent test with 2,000 points measured 2.1 s in place of 0.13. Leaving the limit above the window would compare all pairs, which is still done if the outer query cannot run twice. A query that gives the window and the sort the same keys is as fast as before. A search that keeps all ties would close the gap, and was not built.
+**Cost.** The first fix searched three times, by distinct places, and was 10 to 35 times slower than the wrong answer. The search now keeps the ties itself (`NearestCount`), since its candidates have always included them.
+For 20,000 points and 60,000 polygons on one worker, these are the seconds of the runs after the first. Each build ran once, on its own random rows.
 
-**Test.** The last entry of the transcript `order.sql` failed without the fix. `TwoReadingsTest.testLimitKeepsTheNumbersOfEquallyNearRows` adds NULLs and left joins, and checks that the plan still searches.
+| | 128b8ce3, wrong | three searches | with ties |
+|---|--:|--:|--:|
+| `JOIN LATERAL` | 0.29, 0.38, 0.23 | 3.93, 3.04, 3.01 | 0.42, 0.48, 0.50 |
+| `LEFT JOIN LATERAL` | 1.42 | 3.20 | 1.83 |
+
+Numbering the rows inside the search lost, since it needs a second order and a further column. So all rows of a pile at the last distance pass through the window, and count against the query's memory.
+
+**Test.** The last entry of the transcript `order.sql` failed without the fix. `TwoReadingsTest.testLimitKeepsTheNumbersOfEquallyNearRows` adds NULLs and left joins, and checks that the plan searches once. A third of the nearest joins in `RandomJoinsTest` keep their ties.

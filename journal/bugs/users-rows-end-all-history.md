@@ -12,4 +12,15 @@ Counting such rows as free space lost, since the disk would then fill completely
 
 **Test.** The case `users-rows-end-all-history` in `faults/cases`, which shows the bug at 128b8ce3, and `DecisionsTest` for the reserve.
 
-**Cost.** A large load of anybody but an administrator asks each worker for its free space. A quota that the free space does not show is met without warning, so lasting rows can still displace history there. Keeping the whole reserve under a quota was tried and lost: `SickWorkerTest` showed that dropping a small table then frees no room on disks that refuse every write.
+**Cost.** A large load of anybody but an administrator asks each worker for its free space.
+
+## Under a quota
+
+A quota that the free space does not show is met without warning. With its argument `quota`, the case lost all history at f9f836b4, and now holds.
+
+- History keeps its reserve there, a tenth of the quota, unless no write succeeds at all. An earlier try without that exception had lost: dropping a small table then freed no room.
+- A gateway remembers the size of a quota that a write has met (`KnownQuotas`), and from then on stops lasting rows as on any disk. A merge or a large load mostly meets it first.
+
+A file of ballast, which is deleted at the first refusal, would give a warning every time. It was not built, since it would take a fifth of every disk that has no quota.
+
+**What is left.** History beyond its reserve can still give way at the first refusal, and all of it if small loads fill the quota to the last page. A quota that was raised is noticed ten minutes after the last write that met it.

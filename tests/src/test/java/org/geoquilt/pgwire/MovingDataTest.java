@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.geoquilt.KnownBug;
 import org.geoquilt.node.TestCluster;
 import org.geoquilt.peers.Postgis;
 import org.geoquilt.peers.Programs;
@@ -133,6 +134,18 @@ class MovingDataTest {
 
     assertThat(sql(postgis, question.toString())).isEqualTo(expected);
     assertThat(sql(geoquilt, question.toString())).isEqualTo(expected);
+  }
+
+  @Test
+  @KnownBug(name = "dumped-join-on-shapes-does-not-load", failsWith = "operator")
+  void testViewThatJoinsOnAShapeGoesIntoPostgis() {
+    sql(
+        geoquilt,
+        """
+        CREATE TABLE t AS SELECT 1 AS id, ST_Point(1, 2) AS g;
+        CREATE VIEW v AS SELECT a.id FROM t a JOIN t b USING (g)""");
+    script(postgis, dump(geoquilt, "--no-owner"));
+    assertThat(sql(postgis, "TABLE v")).isEqualTo(sql(geoquilt, "TABLE v"));
   }
 
   @Test

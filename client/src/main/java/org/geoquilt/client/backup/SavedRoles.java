@@ -73,7 +73,9 @@ record SavedRoles(
             .computeIfAbsent(each.name(), _ -> new ArrayList<>())
             .add(withAllowedLogin(each, remarks));
         if (each.kind().equals("setting") && parameter(each.sql()).contains(SETS_AS_OF)) {
-          remarks.add("Warning: a backup has no history, so this default may make queries fail: " + each.sql());
+          remarks.add(
+              "Warning: a backup has no history, so this default may make queries fail: "
+                  + each.sql());
         }
       } else if (each.kind().equals("setting") && !settings.contains(each.sql())) {
         remarks.add("Left out, as the cluster has that user or parameter: " + each.sql());

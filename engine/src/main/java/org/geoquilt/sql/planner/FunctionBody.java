@@ -1,6 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.ExpressionSpans;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayDeque;
@@ -31,6 +30,7 @@ import org.geoquilt.sql.parser.FunctionDefinition;
 import org.geoquilt.sql.parser.NamedArguments;
 import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.CallSite;
+import org.geoquilt.sql.tree.ExpressionSpans;
 import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.TableName;
 import org.geoquilt.sql.tree.TableReference;

@@ -210,10 +210,15 @@ public record PortableText(NameEnvironment session) {
               Function<List<Token>, Optional<List<Token>>> byMentions =
                   whole ->
                       SharedLiterals.rewrite(
-                          whole, shared, text -> planning.apply(text).flatMap(_ -> fixing.apply(text)));
+                          whole,
+                          shared,
+                          text -> planning.apply(text).flatMap(_ -> fixing.apply(text)));
               return byMentions
                   .apply(query)
-                  .or(() -> unlessRefused(() -> SharedLiterals.repeated(query, shared)).flatMap(byMentions));
+                  .or(
+                      () ->
+                          unlessRefused(() -> SharedLiterals.repeated(query, shared))
+                              .flatMap(byMentions));
             })
         .orElse(query);
   }

@@ -1,7 +1,6 @@
 package org.geoquilt.sql.planner;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,14 +11,10 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.data.format.Quoting;
 import org.geoquilt.data.type.Type;
-import org.geoquilt.sql.lexer.Lexer;
 import org.geoquilt.sql.lexer.Token;
-import org.geoquilt.sql.lexer.Tokens;
-import org.geoquilt.sql.parser.QueryGrammar;
 import org.geoquilt.sql.tree.CallMeaning;
 import org.geoquilt.sql.tree.ExpressionSpans;
 import org.geoquilt.sql.tree.ExpressionSpans.Span;
-import org.geoquilt.sql.tree.NodeFactory;
 import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
@@ -126,7 +121,8 @@ final class ShapeComparisons {
     TokenEdits probed = new TokenEdits(query);
     for (Comparison comparison : comparisons.reversed()) {
       for (Span operand : comparison.operands) {
-        probed.enclose(operand.start(), operand.end(), Quoting.name(probeOf.apply(operand)) + "(", ")");
+        probed.enclose(
+            operand.start(), operand.end(), Quoting.name(probeOf.apply(operand)) + "(", ")");
       }
     }
     return describe
@@ -154,7 +150,8 @@ final class ShapeComparisons {
     if (meaning.equals(new CallMeaning.Function("nullif"))) {
       edits.enclose(comparison.whole.start(), comparison.whole.end(), "(", ")" + cast);
     }
-    comparison.operands.forEach(operand -> edits.enclose(operand.start(), operand.end(), "(", ")" + cast + "::bytea"));
+    comparison.operands.forEach(
+        operand -> edits.enclose(operand.start(), operand.end(), "(", ")" + cast + "::bytea"));
   }
 
   /** PostGIS has no {@code <>}, so that becomes the negation of {@code =}. */

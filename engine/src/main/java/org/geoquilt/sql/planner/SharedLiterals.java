@@ -1,11 +1,5 @@
 package org.geoquilt.sql.planner;
 
-import org.geoquilt.sql.tree.OpaqueOperator;
-import org.geoquilt.sql.tree.ExpressionSpans.Span;
-import org.geoquilt.sql.tree.ExpressionSpans;
-import org.geoquilt.sql.tree.CallMeaning;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +8,13 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
 import org.geoquilt.sql.lexer.Token;
+import org.geoquilt.sql.tree.CallMeaning;
+import org.geoquilt.sql.tree.ExpressionSpans;
+import org.geoquilt.sql.tree.ExpressionSpans.Span;
+import org.geoquilt.sql.tree.OpaqueOperator;
 
 /**
  * Tells the mentions of one literal apart, such as {@code '01/02/2020'} as a date and as a text.
@@ -68,7 +68,8 @@ final class SharedLiterals {
       if (parts.isEmpty() || !isOneOf(literals, text, parts.getFirst())) {
         continue;
       }
-      String literal = Token.written(text.subList(parts.getFirst().start(), parts.getFirst().end()));
+      String literal =
+          Token.written(text.subList(parts.getFirst().start(), parts.getFirst().end()));
       edits.enclose(
           parts.getFirst().start(),
           parts.getLast().end(),
