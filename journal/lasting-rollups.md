@@ -52,6 +52,9 @@ The digest takes about a millisecond for a chunk and a side. It is computed only
 
 **A trap that was seen on paper.** A shape that lies across two splits may count at the keys of one alone, as when a bridge's row is in a large segment here and in a small one there. The same ids would then stand for other totals. So the digest has the keys of each split too.
 
+**What the tests found.** `RollupsUnderChangeTest` now also restarts its workers and rewrites their sides. At first it passed even with the bridge's outer shapes left in the digest on purpose, because rims never changed alone. Now they do, and that fault fails at seed 34, while 400 seeds of the real code agree with the plain path.
+And `RollupTest` found that computing the name straight after a build could notice a cancellation, and lose the build. The name now comes once the cache has the rollup.
+
 ### What the files gain
 
 The same worker and traffic, at 9310fdf6, with and without the directory `rollups/`. The join indexes were whole. The runs were by turns, with a new seed for each pair.

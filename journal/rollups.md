@@ -2,6 +2,7 @@
 
 [Rollups by large segments](#rollups-by-large-segments) is the present design, except that cells now [follow each shape of the pivot](aged-workers.md). [A later change](worker-under-peak.md) made a rollup for each chunk of a segment, and removed the limit of 8,192 deleted rows.
 [Another](points-to-totals.md) gave them to chains, and made their price the rows that scans aggregate.
+[A third](lasting-rollups.md) lets them outlast merges, moves and restarts.
 
 Part of [a worker within a few times of its roofline](worker-roofline.md). The figures are ms of a task's own thread for Atlas at 0.0025, measured as in
 [shards and feeds](shards-and-feeds.md#how-it-was-measured).
