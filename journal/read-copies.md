@@ -18,3 +18,57 @@
 Now a region with two copies has four ranges in all. The price is a further task for each copy, so a kind of query that costs its region under 4 ms stays whole, and so does every query while no task waits at the mirrors.
 
 **The amount goes by utilisation, and not by a model of the routing.** Much of a task's time has no place in a trace, since it reads rollups. The first version's model spread that over the lent tiles too, and would have added readers where the rest of the region was the dear part (reasoned).
+
+**Mirrors that keep up export only once.** Beside the drain on 96 machines, the worst waits were at groups whose three mirrors all exported. Below a utilisation of 0.7, one reader therefore fetches from the mirror with the least work, at half the rate, and the others fetch from that reader (`ReadCopyFetch`).
+Heat beside a cold or absent mirror counts only at saturation, since it passes by itself. Both rules are reasoned from that run, and were not timed.
+
+**A reader enters the layout only when it is warm.** A state "warming" in the catalog would have brought it the loads meanwhile, but every load's tally would have met a holder with a gap, and a failed fetch would have counted against the worker's own tiles.
+So a new reader lacks the last few loads for about a second, and answers *missing*. A gateway then leaves it alone for 250 ms. In the runs below a query had at most 0.03 retries.
+
+## In the model
+
+`ReadCopyPlannerTest` has 48 workers with speeds from 0.6 to 1.2, on which one shard in thirty is 5 to 25 times as dear. It has no fixed cost of a task and no warm-up.
+
+| seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| the busiest worker over the mean | 2.06 | 2.67 | 2.31 | 2.27 | 2.19 | 2.31 |
+| after one round | 1.16 | 1.21 | 1.10 | 1.06 | 1.08 | 1.31 |
+| after three | 1.16 | 1.12 | 1.10 | 1.07 | 1.09 | 1.10 |
+| stored rows, % more | 1.2 | 4.4 | 3.2 | 1.6 | 4.0 | 3.5 |
+
+## Copies against early moves, on real workers
+
+Twelve workers held scale 0.006 (seed 7301), with each group of three on one core of a busy machine. Twelve clients asked the join of `bench/hot-group`, which is dear in one region, beside 20 of Atlas's queries and 20 thin loads a second.
+After 15 s, `follow_work` was switched on for a minute. The rival is b10973fd, which moves after 8 s and makes no copies; it had that day's cheaper mechanics of a move. Only the coordinator changed between turns, and each pair had another region. The heat had been watched before the switch, so the times leave out the decision. No checked answer or write was wrong.
+
+| | relief began after, s | dear joins a second: before; in the last 15 s | Atlas's longest wait in the last 15 s | its p99 over the run, s |
+|---|---|---|---|---|
+| copies | 18, 13, 21 | 15, 16, 13; 45, 26, 22 | 0.8, 1.5, 1.3 | 1.7, 1.7, 2.5 |
+| early moves | 61, 66, 68 | 17, 16, 15; 11, 5, 12 | 1.6, 3.8, 1.9 | 2.0, 3.6, 3.0 |
+
+A move gave nothing before its cutover, and slowed its giver until then. Afterwards it is the better layout: the last one then answered 51 to 55 a second, without the mix. Copies had answered 41 to 68 beside the mix in an earlier run, once their second round had ended.
+So **copies come first, and moves keep their 150 s** for the heat that copies cannot cure. The cells "before" are the first 15 s of a run. Each move took 19 or 20% of all rows; the copies' bytes were not counted.
+
+**"Within seconds" is missed for the first relief.** The decision takes 4 to 8 s, but a reader needed 11 to 50 s on a third of a core. In the one log that was read, 5 s were the copy, 2 its indexes, 11 the rims' indexes and 15 the replay of 384 tasks. Only while a copy stands does work shift at once.
+
+The same cluster ran Atlas's mix at 160 a second while a busy loop took half of one group's core, as `bench/read-copies` does. That is one run of each, in the order of time, and the code was still being compiled.
+
+| | the four groups' utilisation | wide queries' p99, s | CPU of a query, ms |
+|---|---|--:|--:|
+| without copies | 0.62, 0.49, 0.24, 0.45 | 0.85 | 9.6 |
+| while they were made | 0.63, 0.55, 0.40, 0.76 | 1.11 | 9.4 |
+| with one copy, twice | 0.71, 0.53, 0.51, 0.63; 0.49, 0.36, 0.46, 0.50 | 0.52, 0.53 | 10.9, 10.9 |
+
+So a copy costs about an eighth more CPU where a query has only four tasks, and a worse p99 while it is made. That was before exports were made gentle.
+Just after a restart without compiled code, that cluster answered 52 of the 160 a second without copies and 68 with them, and a reader needed 35 s. Copies do not rescue a cold cluster.
+Once the loop had ended, the readers' groups were the busiest, at 0.65 against 0.52. Hence mirrors take their keys back while the readers have twice their queue, which only a unit test has tried.
+
+## What the simulation found
+
+Every fifth seed now also runs with readers that come and go. At once, seed 2 never became tidy. A given-up worker stayed in the layout as a reader, so each rebuild of its tiles "gave way to rebuilding its tiles", for ever. `Cutover.without` now takes its copies too, and 400 such seeds pass.
+
+## Dear regions at the bulk load were left alone
+
+**It was a wrong guess that dear regions set the pace.** In the profiled run on 96 machines (f9f836b4, seed 40213), the groups' CPU time in 150 steady seconds lay between 0.78 and 1.18 times the mean.
+The joins of burns with burns were the most uneven kind, at 0.5 to 1.6, but they are 9% of the work. The two busiest groups had 1.07 times the mean work, and a machine on which a task stalled for two to five times as long. No model of the rows can foresee that.
+The busiest *worker* had 1.67 times the mean, which was [routing](pauses-and-shares.md). The earlier run with 1.9 had another seed and left no such record, so a better model of chains may still pay there.

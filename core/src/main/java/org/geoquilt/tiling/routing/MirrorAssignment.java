@@ -292,7 +292,7 @@ final class MirrorAssignment {
   /**
    * Balancing with bounded loads. Each gateway sees only its own tasks at once, so all of them
    * would send theirs to the same fastest mirror, however slight its lead. Where no task waits,
-   * that does no harm.
+   * that does no harm. See journal/pauses-and-shares.md.
    */
   private static double priceOfExcess(Mirror mirror, List<Mirror> all) {
     double recent = 0;
