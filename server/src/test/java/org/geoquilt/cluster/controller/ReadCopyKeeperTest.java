@@ -102,8 +102,8 @@ class ReadCopyKeeperTest implements Replicas {
     return catalog.latest().layout();
   }
 
-  private List<String> plannedReaders() {
-    return keeper.withFetches(placed).readCopies().getFirst().readers();
+  private static List<String> readersOf(Layout layout) {
+    return layout.readCopies().stream().flatMap(copy -> copy.readers().stream()).toList();
   }
 
   @Test
@@ -137,7 +137,7 @@ class ReadCopyKeeperTest implements Replicas {
   @Test
   void testFailedOrDrainedReadersStayOut() {
     pass(Duration.ofMinutes(1), 1);
-    List<String> readers = new ArrayList<>(plannedReaders());
+    List<String> readers = new ArrayList<>(readersOf(keeper.withFetches(placed)));
     String unable = readers.removeFirst();
     String drained = readers.removeFirst();
     unableToFetch.add(unable);
@@ -145,7 +145,7 @@ class ReadCopyKeeperTest implements Replicas {
 
     fetch();
 
-    assertThat(layout().readCopies().getFirst().readers()).isEqualTo(readers);
+    assertThat(readersOf(layout())).isNotEmpty().isEqualTo(readers);
   }
 
   @Test
