@@ -13,11 +13,15 @@ import org.geoquilt.storage.Segment;
 /**
  * The ski-rental rule for a value in the worker's cache: it is built once scans have done about as
  * much work for want of it as building it takes. Its price doubles each time that it has to be
- * built again, so values that do not fit the cache together cost little. For one thread, although
- * all threads pay into one account, and only one of them builds at a time.
+ * built again, so values that do not fit the cache together cost little, and halves again as time
+ * passes. For one thread, although all threads pay into one account, and only one of them builds at
+ * a time.
  */
 public final class Amortized<V> {
   private static final int MOST_DOUBLINGS = 8;
+
+  /** A segment may live for months, so a crowded hour must not make its values dear for good. */
+  static final Duration HALF_LIFE = Duration.ofMinutes(10);
 
   /** A task that waits for a build passes its checkpoint this often, and so many times at most. */
   private static final Duration PAUSE = Duration.ofMillis(100);
@@ -34,12 +38,26 @@ public final class Amortized<V> {
   private record AccountKey(Object key) {}
 
   /** Threads may race on its numbers. A lost payment only delays a build. */
-  private static final class Account {
+  static final class Account {
     /** The end of the build that is under way, or null. */
     final AtomicReference<CountDownLatch> building = new AtomicReference<>();
 
     int paid;
-    int builds;
+    private int doublings;
+    private long builtAt;
+
+    /** Returns how often the first price is doubled at a {@link System#nanoTime}. */
+    int doublings(long now) {
+      return doublings == 0
+          ? 0
+          : Math.clamp(doublings - (now - builtAt) / HALF_LIFE.toNanos(), 0, MOST_DOUBLINGS);
+    }
+
+    void noteBuild(long now) {
+      int before = doublings(now);
+      builtAt = now;
+      doublings = Math.min(before + 1, MOST_DOUBLINGS);
+    }
   }
 
   public Amortized(TaskContext context, Segment segment, Object key, Class<V> type) {
@@ -66,7 +84,8 @@ public final class Amortized<V> {
    */
   public void pay(int work, int price, Supplier<V> build, ToLongFunction<V> bytes) {
     charge(work);
-    if (!context.takesFastPath(account.paid >= price << Math.min(account.builds, MOST_DOUBLINGS))) {
+    if (!context.takesFastPath(
+        account.paid >= price && account.paid >= price << account.doublings(System.nanoTime()))) {
       return;
     }
     CountDownLatch end = new CountDownLatch(1);
@@ -76,7 +95,7 @@ public final class Amortized<V> {
     try {
       lookAgain();
       if (value == null) {
-        account.builds++;
+        account.noteBuild(System.nanoTime());
         V built = build.get();
         if (built != null) {
           replace(built, bytes.applyAsLong(built));

@@ -36,7 +36,7 @@ final class LateLoadIndexer {
   /** A larger load would not be indexed in time, and is indexed when its parts merge. */
   private static final int MOST_ROWS = 1 << 18;
 
-  /** A load waits this long at most. The queries build whatever is left. */
+  /** It stops at its first checkpoint after this time. The queries build whatever is left. */
   static final Duration TIME_LIMIT = Duration.ofMillis(600);
 
   /** After loads have waited, none does for so many times as long. So a stream keeps its rate. */
