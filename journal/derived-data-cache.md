@@ -1,6 +1,6 @@
 # One cache of derived data
 
-The budget has since [grown to three eighths of the heap](worker-under-peak.md#what-was-wrong-under-peak). The limits of the indexes are as below. Rollups, postings and key indexes now have [a tier under LRU](aged-workers.md#the-other-changes).
+The budget has since [grown to three eighths of the heap](worker-under-peak.md#what-was-wrong-under-peak). The limits of the indexes are as below. Rollups, postings and key indexes now have [a tier under LRU](aged-workers.md#the-other-changes). [Later](a-worker-that-does-not-age.md), small values got a tier too, and idle indexes began to give way to values in use.
 
 **Problem.** What a worker derives from segments lay in seven static caches with four rules. Prepared shapes and whole
 giants were held softly, without a limit. Bitmaps of deleted rows were kept for good, and those of absent rows four to a segment.
