@@ -30,6 +30,7 @@ The grouping is model-labelled, from each file's name and the beginning of its p
 
 A position in a log, a receipt or a remembered version means something only within one history and one life of a node. After a restart, a clone or a forced recovery, equal numbers stood for different data. Coordinators now [compare their histories](../../docs/failures.md#copies-from-different-histories) before they vote, and a replica counts only if it has every change up to the version in question.
 
+- [abandoned-split-joins-tiles](abandoned-split-joins-tiles.md)
 - [append-past-a-truncation-doubles-a-row](append-past-a-truncation-doubles-a-row.md)
 - [bbox-skips-a-shape-across-the-antimeridian](bbox-skips-a-shape-across-the-antimeridian.md)
 - [commit-precedes-a-forced-recovery](commit-precedes-a-forced-recovery.md)
