@@ -28,6 +28,31 @@ A worker that only caught up with a feed during a move also warmed up, and taker
 | copy a giver's rims before the cutover | A rim is never fetched from the worker's own mirrors. After the cutover the keys have another owner, and the usual way works |
 | one job at a time | A job that waits for its peer would hold up all the others |
 
+## Measurements
+
+**The budget by itself, in a model.** One core ran made-up tasks of 4 ms, 100 a second at random moments, beside jobs that never ran out of work. The throttles were the real classes. These are three seeds of 8 s each, by turns.
+
+| the tasks' p99, ms | a share for each job | one budget |
+|---|--:|--:|
+| beside one job | 15 to 16 | 15 to 17 |
+| beside twelve | 2,595 to 2,747 | 26 to 31 |
+| the twelve jobs' part of the core | 70 to 72% | 45 to 49% |
+
+Rests of eight in place of two changed nothing there, since the core had idle time and the model has no network.
+
+**A drain on four cores shows no gain that can be told from noise.** Four workers held Atlas at 0.006, shared their cores with the gateway and the client, and got 130 queries a second. Builds ran beside the second pair, and the machine was crowded.
+The new build had the first three commits of this work alone. Three answers of each run were checked, and were right.
+
+| by turns | f9f836b4 | with the changes |
+|---|--:|--:|
+| the drain, s | 37, 40, 42 | 35, 58, 63 |
+| the longest query at the gateway from the drain on, s | 2.3, 4.5, 2.8 | 1.5, 2.2, 2.3 |
+| the same before the drain | 1.5, 1.5, 1.5 | 0.7, 2.2, 1.3 |
+| the longest wait at the client, which fell behind in the later runs, s | 3.7, 11.6, 24.8 | 3.2, 35.4, 24.6 |
+
+That cluster has no border and no giver that stays, and its network is free. An attempt with nine workers on three cores was saturated by their compilers, with or without a drain. It did show a taker's old warm-up running out of time.
+**So the future keys, the givers' replay and their rims were not timed one by one.** Their reasons are the profiles above.
+
 ## What it costs
 
 - A move waits for its warm-ups to end. On workers that are never idle, those get a quarter of the time, and exports a ninth to a fifth. So a move or the repair of an emptied disk can take minutes longer there. A tile on its last replica is still copied at full speed.
