@@ -53,6 +53,9 @@ The new build had the first three commits of this work alone. Three answers of e
 That cluster has no border and no giver that stays, and its network is free. An attempt with nine workers on three cores was saturated by their compilers, with or without a drain. It did show a taker's old warm-up running out of time.
 **So the future keys, the givers' replay and their rims were not timed one by one.** Their reasons are the profiles above.
 
+**`bench/peak` with six workers,** 128b8ce3 against 5312a3dc by turns: the p99 of wide queries in the phase `kill` was 5.2, 4.0 and 3.3 s, and is 4.0, 3.0 and 1.8 s, where 2 s are allowed. The repair rose from 62 to 74 s.
+That build has the budget and the future keys, among other changes, but not yet the longer rests of exports or the lower priority of the compiler.
+
 ## What it costs
 
 - A move waits for its warm-ups to end. On workers that are never idle, those get a quarter of the time, and exports a ninth to a fifth. So a move or the repair of an emptied disk can take minutes longer there. A tile on its last replica is still copied at full speed.

@@ -34,7 +34,13 @@ Twelve comes from [a measurement](bulk-load.md#written-once-or-twice): 4 parts c
 Rims belong to the published tables, so they can be copied only after the commit. `system.append` now waits for that and for their indexes, and then gives made-up queries twice the time that they had before the commit.
 This wait cannot be cancelled, so it ends after a minute at most.
 
-**What it costs.** On the 96 machines these steps took about 20 s, which the load's 343 s now include. Nothing changes for an append of under 131,072 rows for each worker.
+**What it costs.** On the 96 machines these steps took about 20 s, which a load now includes. Nothing changes for an append of under 131,072 rows for each worker.
+`bench/peak` with six workers ran three times for 128b8ce3 and for 5312a3dc, by turns. The load rose from 67 to 92 s, and the first phase's p99 of wide queries fell from 7.9 s and more to between 1.9 and 4.3 s. The later build also keeps its rollups across the publication, so that gain is not this change's alone.
 
-**Not measured.** No run had a straggler, so the gains of the first two parts are reasoned from the run on 400 machines. `AppendDuringMergeTest`, `LoadSettlingTest`, `ProgressWatchTest` and `RimPrefetchTest` show the rules.
+## A trial with a straggler
+
+Three workers loaded Atlas at 0.005 from 16 writers, and one was stopped for 14 parts in 15 of the time from the last write on. The other two were ready after 24 s, and the load was published a minute later, while the third still merged.
+That one wrote 1.54 GB in all, as did a mirror, so it merged once. It then gave the same count and sum as its mirrors. The wait after the commit lasted 29 s because of it.
+
+**Not measured.** No trial had queries beside such a merge, so the rule against starving is reasoned from the run on 400 machines. `AppendDuringMergeTest`, `LoadSettlingTest`, `ProgressWatchTest` and `RimPrefetchTest` show the rules.
 What the first real queries derive, and the code that only they reach, is still paid for by those queries.

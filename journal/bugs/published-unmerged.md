@@ -15,4 +15,4 @@ We had blamed missing rims and rollups for the first minute, and had [mended tho
 
 **The fix.** The wait [follows the merges' progress](../settled-loads.md), a table gets the segment of a merge that began before the append, and a merge of many large segments does not give way.
 
-**The tests** are `AppendDuringMergeTest`, `LoadSettlingTest` and `ProgressWatchTest`.
+**The tests** are `AppendDuringMergeTest`, `LoadSettlingTest` and `ProgressWatchTest`. The first was seen to fail with the exchange of pieces and the overdue merges switched off, and again without the guard against a second merge.
