@@ -17,7 +17,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [the buffer pool](buffer-pool.md), [scratch files](scratch-files.md), [modules and names](modules-and-names.md), [piles of patches](piles-of-patches.md), [the default suite](default-suite.md).
 - **Where rows lie:** [placement](placement.md), [replicas](replicas.md), [what grows faster than the cluster](fan-out.md),
   [400 machines](four-hundred.md) and [again](four-hundred-again.md), [the slowest of many](balance.md), [equal work](equal-work.md), [1,000 workers on one](thousand.md), [a task's overhead](task-overhead.md), [replica groups](replica-groups.md), [rims](rims.md), [frames](frames.md), [choosing mirrors](choosing-mirrors.md),
-  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md), [lasting rollups](lasting-rollups.md), [stored rims](stored-rims.md), [after a move](after-a-move.md), [overlapping epochs](overlapping-epochs.md), [measured work](measured-work.md), [routing by milliseconds](routing-by-milliseconds.md).
+  [400 machines after the redesign](four-hundred-machines.md), [release 0.3 on 400](peak-on-four-hundred.md), [checking answers there](checking-answers-at-scale.md), [dense areas](dense-areas.md), [cutting regions](cutting-regions.md), [counting ids](counting-ids.md), [warm starts](warm-starts.md), [lasting rollups](lasting-rollups.md), [stored rims](stored-rims.md), [after a move](after-a-move.md), [cheap moves](cheap-moves.md), [settled loads](settled-loads.md), [the compiler after an outage](compiler-after-an-outage.md), [overlapping epochs](overlapping-epochs.md), [measured work](measured-work.md), [routing by milliseconds](routing-by-milliseconds.md).
 - **Joins:** [borders](borders-are-pulled.md), [the join index](join-index.md), [folding](folding.md),
   [distances](distance-joins.md), [halos and neighbours](halos.md), [geography](geography.md), [predicates](predicates.md), [overlays](overlays.md), [hard cases](hard-cases.md),
   [computed shapes](spatial-exchange.md), [a second column](second-column.md), [odd rows](odd-rows.md), [the packages](join-packages.md),
