@@ -91,7 +91,7 @@ When the four cores were full instead, under the whole feed and 10 queries a sec
 ## Checks
 
 `ForecastEpochsTest` runs dense simulated feeds with repeated labels, deletions and large loads under the referee. `RandomCommitStatesTest` compares states that were brought forward with fresh reads, and changes definitions and users on either side of the committer's read. `PresumedRightsTest` does that on a cluster.
-The planted bug `forecast-is-believed` is caught by seed 11. `epoch-ignores-fence` and `epoch-not-checked-again` were planted anew, and are caught by seeds 0 and 1.
+The planted bug `forecast-is-believed` is caught within 40 seeds. `epoch-ignores-fence` and `epoch-not-checked-again` were planted anew, and are caught by seeds 0 and 1.
 The new schedules also found [an old bug in moves](bugs/abandoned-split-joins-tiles.md).
 
 **A wrong test.** `PresumedRightsTest` first expected `REVOKE INSERT` to fail an open transaction's commit. It never has: a grant governs later statements, and the commit checks only roles and the loaders' limits.
