@@ -105,7 +105,17 @@ Loops over whole blocks of lists, which C2 can vectorise, gained nothing. They a
 | 200 joins of the variety mix, warm, geometric mean in ms | 10.9, 10.2, 11.0 | 10.9, 10.5, 11.2 |
 | the worker's CPU for those runs, s | 10.8, 7.7, 8.3 | 11.4, 7.6, 8.7 |
 
-These differences are within the noise, though more of them are against the newer build than for it. That build has other changes of the same day too. Joins that fill the heap were not timed with the new settings of the collector.
+These differences are within the noise, though more of them are against the newer build than for it. That build has other changes of the same day too.
+
+**Queries that fill the heap pay for the shorter pauses.** Four of them, with millions of texts in a grouping, a hash join, a sort and `string_agg`, ran on a worker of 1.5 GiB, at a load of 65 on 32 cores. The build was the same, and only the collector's settings differed.
+
+| the worker's CPU, s | old settings | new | new, with a whole pause's worth of cards left unrefined |
+|---|--:|--:|--:|
+| two passes, by turns | 48.5, 41.2 | 53.8, 50.1 | |
+| one pass | 20.2 | 26.7 | **24.8** |
+| marking cycles in that run | 3 | 15 | 17 |
+
+Their tables are promoted sooner, and only marking frees those. The last column is what a worker has now; it was run once, and not under Peak. We kept the settings, since every wide query of the main job meets the pauses.
 
 ## Wrong guesses
 

@@ -72,7 +72,9 @@ public record JvmSize(MemorySize heap, int threads, MemorySize share, boolean is
       // so it is copied twice and not fifteen times. See journal/a-worker-that-does-not-age.md.
       options.addAll(List.of("-XX:MaxTenuringThreshold=1", "-XX:MaxGCPauseMillis=20"));
       // A thread that refines cards has no core of its own, and spins while a task holds its lock.
+      // Tasks refine them in its place, but only once they would fill a whole pause.
       options.add("-XX:G1ConcRefinementThreads=0");
+      options.add("-XX:G1RSetUpdatingPauseTimePercent=100");
     } else {
       options.add(startingHeap());
     }
