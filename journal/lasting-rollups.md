@@ -87,6 +87,15 @@ The same worker, with compiled code and its indexes, got 67 queries a second for
 
 The first pair shows no gain; the code of the builds was probably still being compiled. What is left is mostly the builds themselves, and the workers of the 96 machines are slower than this one. So **2 s in the first minute after a load is not assured.**
 
+### On 96 machines
+
+At a3ee9373, with all the changes of that time, the first minute after the load had a p99 of 3.7 s where it had had 6.2, and the longest wait was 5.2 s where it had been 7.3. These are single runs with different seeds. **The target of 2 s was missed.**
+In the first 10 s, builds of rollups took about 0.75 s of the mean worker, and 1.2 s of the busiest. Folding rims had gone from the profile: 167 samples in all carrying of indexes, which is the feed's usual amount, against 1,726.
+
+The busiest workers also spent 2 s in building the indexes of their rims, which the prefetch should have built. Of the 16 workers that logged that step, six had taken under 20 ms for it.
+The cache had come to refuse indexes that are built ahead while paid values fill it, and the made-up queries fill it just before. Values on probation no longer count for that. This mend came after the run, and was not timed.
+A second bad spell, of 4 s at 20 to 30 s after the load, had no unusual amount of building, and its cause was not found.
+
 ## Builds and hedges
 
 A task that was cancelled lost its build, and the rollup's price doubled. A cold worker's tasks are the ones that lose to their hedges, so it might never get warm. A build now goes on for up to half a second after a cancellation, and no further one begins.

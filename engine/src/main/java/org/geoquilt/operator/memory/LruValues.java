@@ -96,6 +96,18 @@ final class LruValues<K> {
     return queue.stream().filter(entry -> entry.isOnProbation).map(entry -> entry.key).toList();
   }
 
+  /** Whether the values that are still on probation take at least so many bytes. */
+  synchronized boolean hasOnProbation(long least) {
+    long found = 0;
+    for (Entry entry : queue) {
+      found += entry.isOnProbation ? entry.bytes : 0;
+      if (found >= least) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Forgets the values that the collector has taken. */
   synchronized void evictCollected() {
     entries.values().stream().filter(entry -> entry.refersTo(null)).toList().forEach(this::evict);

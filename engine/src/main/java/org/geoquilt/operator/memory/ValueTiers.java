@@ -49,6 +49,7 @@ final class ValueTiers {
   final AtomicLong evictedPaid = new AtomicLong();
   final AtomicLong evictedOthers = new AtomicLong();
   private volatile long room;
+  private volatile boolean hasProbation;
 
   ValueTiers(long room, long idleNanos, LongSupplier clock) {
     this.room = room;
@@ -133,9 +134,10 @@ final class ValueTiers {
     return paid.bytes() > limit;
   }
 
-  /** Whether the paid values leave room that nobody is waiting for. */
+  /** Whether the paid values leave room that nobody is waiting for. Nobody waits for a guess. */
   boolean hasRoomToSpare() {
-    return paid.bytes() <= PAID_SHARE * room;
+    long over = paid.bytes() - (long) (PAID_SHARE * room);
+    return over <= 0 || (hasProbation && paid.hasOnProbation(over));
   }
 
   synchronized void remove(ValueKey key) {
@@ -147,9 +149,11 @@ final class ValueTiers {
 
   void beginProbation() {
     paid.beginProbation();
+    hasProbation = true;
   }
 
   synchronized void endProbation() {
+    hasProbation = false;
     paid.stillOnProbation().forEach(this::remove);
     trim();
   }

@@ -112,6 +112,17 @@ class DerivedDataCacheTest {
   }
 
   @Test
+  void testGuessedValuesLeaveRoomForIndexesThatAreBuiltAhead() {
+    DerivedDataCache cache = new DerivedDataCache(HEAP, DISK, NEVER_IDLE);
+    cache.keepPaid(segment, "guess", "guess", HEAP / 5 * 4);
+    cache.beginProbation();
+    assertThat(cache.hasRoomToSpare()).isTrue();
+
+    assertThat(cache.paid(segment, "guess", String.class)).isNotNull();
+    assertThat(cache.hasRoomToSpare()).isFalse();
+  }
+
+  @Test
   void indexesInUseKeepTheirBlocksThroughACyclicScan() {
     DerivedDataCache cache = new DerivedDataCache(HEAP, DISK, NEVER_IDLE);
     List<Tier> tiers =
