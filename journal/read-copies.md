@@ -7,7 +7,7 @@
 
 | step | where | rule |
 |---|---|---|
-| Noticing | `ReadCopyDemand` | Mirrors are hot above 1.2 times the mean utilisation, and above 0.25. They get readers after 8 s of that, or after two reports at saturation. Only they and the readers trace their tasks. |
+| Noticing | `ReadCopyDemand` | Mirrors are hot above 1.2 times the mean utilisation, and above 0.25. They get readers after 20 s of that (8 s in all runs below), or after two reports at saturation. Only they and the readers trace their tasks. |
 | Planning | `ReadCopyPlanner` | The part to lend follows from the utilisations. The traces choose the run of tiles that has that work in the fewest rows, at most a third of a region. Two to four readers come from the idlest groups, and none takes over half a region in all. |
 | Copying | `ReadCopyKeeper` | Each reader fetches and warms up in the background, as a move's taker does, and enters the layout only then. Nothing waits for it. |
 | Following loads | `Layout.rangesByWorker` | It includes the readers, so loads, checkpoints, repair and garbage collection reach them with no further code. Quorums go by `Tile.replicas` alone. |
@@ -19,7 +19,7 @@ Now a region with two copies has four ranges in all. The price is a further task
 
 **The amount goes by utilisation, and not by a model of the routing.** Much of a task's time has no place in a trace, since it reads rollups. The first version's model spread that over the lent tiles too, and would have added readers where the rest of the region was the dear part (reasoned).
 
-**Mirrors that keep up export only once.** Beside the drain on 96 machines, the worst waits were at groups whose three mirrors all exported. Below a utilisation of 0.7, one reader therefore fetches from the mirror with the least work, at half the rate, and the others fetch from that reader (`ReadCopyFetch`).
+**Mirrors that keep up export only once.** Beside the drain on 96 machines, the worst waits were at groups whose three mirrors all exported. Below saturation (0.7 in the runs below, and now 0.85), one reader therefore fetches from the mirror with the least work, at half the rate, and the others fetch from that reader (`ReadCopyFetch`).
 Heat beside a cold or absent mirror counts only at saturation, since it passes by itself. Both rules are reasoned from that run, and were not timed.
 
 **A reader enters the layout only when it is warm.** A state "warming" in the catalog would have brought it the loads meanwhile, but every load's tally would have met a holder with a gap, and a failed fetch would have counted against the worker's own tiles.
@@ -49,7 +49,7 @@ After 15 s, `follow_work` was switched on for a minute. The rival is b10973fd, w
 A move gave nothing before its cutover, and slowed its giver until then. Afterwards it is the better layout: the last one then answered 51 to 55 a second, without the mix. Copies had answered 41 to 68 beside the mix in an earlier run, once their second round had ended.
 So **copies come first, and moves keep their 150 s** for the heat that copies cannot cure. The cells "before" are the first 15 s of a run. Each move took 19 or 20% of all rows; the copies' bytes were not counted.
 
-**"Within seconds" is missed for the first relief.** The decision takes 4 to 8 s, but a reader needed 11 to 50 s on a third of a core. In the one log that was read, 5 s were the copy, 2 its indexes, 11 the rims' indexes and 15 the replay of 384 tasks. Only while a copy stands does work shift at once.
+**"Within seconds" is missed for the first relief.** The decision takes 5 s at saturation, but a reader needed 11 to 50 s on a third of a core. In the one log that was read, 5 s were the copy, 2 its indexes, 11 the rims' indexes and 15 the replay of 384 tasks. Only while a copy stands does work shift at once.
 
 The same cluster ran Atlas's mix at 160 a second while a busy loop took half of one group's core, as `bench/read-copies` does. That is one run of each, in the order of time, and the code was still being compiled.
 
@@ -66,6 +66,27 @@ Once the loop had ended, the readers' groups were the busiest, at 0.65 against 0
 ## What the simulation found
 
 Every fifth seed now also runs with readers that come and go. At once, seed 2 never became tidy. A given-up worker stayed in the layout as a reader, so each rebuild of its tiles "gave way to rebuilding its tiles", for ever. `Cutover.without` now takes its copies too, and 400 such seeds pass.
+
+## On 96 machines
+
+a3ee9373 ran Peak for ten minutes from the bulk load's return (seed 58309), with that day's other changes. It is one run, and has no twin without copies.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| wide queries' p99, s | 3.65 | 0.48 | 0.31 | 0.25 | 0.33 | 0.95 | 0.89 | 0.69 | 0.48 | 0.76 |
+| the busiest worker over the mean | 1.55 | 1.41 | 1.60 | 1.40 | 1.37 | 1.22 | 1.54 | 1.37 | 1.28 | |
+| the tasks' part of a core, % | 28 | 28 | 27 | 27 | 29 | 29 | 29 | 32 | 34 | |
+| copies at its end | 1 | 5 | 8 | 9 | 9 | 10 | 11 | 14 | 14 | 16 |
+
+Over all ten minutes the busiest worker had 1.16 times the mean. **By the minute, the target of 1.25 is missed,** and so is the first minute's p99. Four things stand in the way.
+
+1. **A copy took 22 to 144 s, and typically 48.** The gentle fetch has two hops, each with a warm-up of typically 14 s. Heat that lasts a minute is over by then. Rollups and indexes that travel with the rows would halve that.
+2. **Readers were added without end.** [That bug](bugs/readers-without-end.md) gave one copy 22 of them, which caused the longest times.
+3. **Copies brought about further copies.** All five groups that began to lend after the second minute were readers by then. A dear query went from 32 workers to 42, which is the likely cause of the rising CPU time. That was not measured apart from the ageing of the data.
+4. **The first fetch probably made a burst of its own.** It began at second 16, from a group at 0.72, and so had two mirrors export at once. Those sent over ten times their usual packets, and waits rose from 1 to 4 s for ten seconds. The first 10 s, with waits of 5 s, came before any copy.
+
+Since that run, two mirrors export at once only from a utilisation of 0.85. A group that is hot only by its reading gets further readers for that copy, and lends nothing of its own. Heat below saturation must also last 20 s, in place of 8. **No cluster has timed those rules.**
+Copies still go only after five idle minutes, and their number in a cluster has no limit but four for each region.
 
 ## Dear regions at the bulk load were left alone
 

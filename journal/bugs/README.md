@@ -598,6 +598,7 @@ Memory was counted by rows or messages and not by bytes, a library's loop could 
 - [parameters-outlive-a-timeout](parameters-outlive-a-timeout.md)
 - [quadratic-calls-of-the-jdk](quadratic-calls-of-the-jdk.md)
 - [queued-query-is-refused](queued-query-is-refused.md)
+- [readers-without-end](readers-without-end.md)
 - [restore-of-many-tables](restore-of-many-tables.md)
 - [rollback-to-ends-the-connection](rollback-to-ends-the-connection.md)
 - [row-grows-past-its-limit-and-stops-backups](row-grows-past-its-limit-and-stops-backups.md)

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.tiling.Layout;
 import org.geoquilt.tiling.ReadCopy;
@@ -114,14 +115,16 @@ public final class ReadCopyPlanner {
 
   /** Whether the mirrors would not be hot if they had all their readers' work as well. */
   public boolean canSpareReaders(List<String> mirrors) {
-    double lent = copiesOf(mirrors).stream().mapToDouble(this::coresOfReaders).sum();
+    double lent =
+        copiesOf(mirrors).stream().mapToDouble(copy -> coresAt(copy, copy.readers())).sum();
     return utilisation(mirrors) + lent / Math.max(1, cores(mirrors)) < COOL * hotLimit();
   }
 
-  /** Returns how many cores the readers spend at the copy's keys, by their traces. */
-  private double coresOfReaders(ReadCopy copy) {
+  /** Returns how many cores the copy's readers among some workers spend on it, by their traces. */
+  private double coresAt(ReadCopy copy, List<String> workers) {
     double cores = 0;
-    for (String reader : copy.readers().stream().filter(profiles::containsKey).toList()) {
+    for (String reader :
+        workers.stream().filter(copy.readers()::contains).filter(profiles::containsKey).toList()) {
       WorkProfile profile = profiles.get(reader);
       Sample places = profile.places();
       double there = 0;
@@ -142,8 +145,9 @@ public final class ReadCopyPlanner {
    *
    * @param givers the sets of replicas that have been hot for long enough
    * @param takers the workers that can fetch rows now
+   * @param beingFetched the keys that get readers already, whose effect is not known yet
    */
-  public List<ReadCopy> plan(Set<List<String>> givers, Set<String> takers) {
+  public List<ReadCopy> plan(Set<List<String>> givers, Set<String> takers, KeyRanges beingFetched) {
     Set<String> free = new TreeSet<>(takers);
     free.retainAll(profiles.keySet());
     double[] work = new MeasuredWork(profiles, Set.of()).byTile(layout);
@@ -156,31 +160,42 @@ public final class ReadCopyPlanner {
             .toList();
     hottestFirst.forEach(set -> set.replicas().forEach(free::remove));
     for (ReplicaSet set : hottestFirst) {
-      if (!relieveReaders(set.replicas(), free)) {
-        lend(set, work, free);
-      }
+      causeOfHeat(set.replicas())
+          .ifPresentOrElse(
+              copy -> relieveReaders(copy, beingFetched, free), () -> lend(set, work, free));
     }
     return List.copyOf(planned);
   }
 
-  /** Mirrors may be hot because the readers of their copy are full, or because they are readers. */
-  private boolean relieveReaders(List<String> mirrors, Set<String> free) {
-    boolean isRelieved = false;
-    for (ReadCopy copy : layout.readCopies()) {
-      double excess = utilisation(copy.readers()) - EVEN_LOAD * mean;
-      if ((copy.replicas().equals(mirrors) || !Collections.disjoint(copy.readers(), mirrors))
-          && utilisation(copy.readers()) > hotLimit()
-          && copy.readers().size() < MOST_READERS) {
-        isRelieved |=
-            planned.stream().anyMatch(other -> other.keys().equals(copy.keys()))
-                || addReaders(
-                    copy.replicas(),
-                    copy.keys(),
-                    excess * Placement.REPLICAS * cores(copy.readers()),
-                    free);
-      }
+  /**
+   * Returns the copy that makes these mirrors hot, if any does. Either they read it, and would not
+   * be hot otherwise, or it is their own, and its readers' groups are full. If such mirrors lent
+   * more tiles, each copy would bring about the next.
+   */
+  private Optional<ReadCopy> causeOfHeat(List<String> mirrors) {
+    ToDoubleFunction<ReadCopy> read = copy -> coresAt(copy, mirrors);
+    double reading = layout.readCopies().stream().mapToDouble(read).sum();
+    return utilisation(mirrors) - reading / cores(mirrors) <= hotLimit()
+        ? layout.readCopies().stream().max(Comparator.comparingDouble(read))
+        : copiesOf(mirrors).stream()
+            .filter(copy -> utilisation(groupsOfReaders(copy)) > hotLimit())
+            .findFirst();
+  }
+
+  private Set<String> groupsOfReaders(ReadCopy copy) {
+    Set<String> workers = new TreeSet<>(copy.readers());
+    copy.readers().forEach(reader -> workers.addAll(layout.mirrorsOf(reader)));
+    return workers;
+  }
+
+  private void relieveReaders(ReadCopy copy, KeyRanges beingFetched, Set<String> free) {
+    if (copy.readers().size() + MOST_NEW_READERS <= MOST_READERS
+        && !beingFetched.intersects(copy.keys())
+        && planned.stream().noneMatch(other -> other.keys().equals(copy.keys()))) {
+      Set<String> groups = groupsOfReaders(copy);
+      double excess = Math.max(0, utilisation(groups) - EVEN_LOAD * mean);
+      addReaders(copy.replicas(), copy.keys(), excess * cores(groups), free);
     }
-    return isRelieved;
   }
 
   private void lend(ReplicaSet set, double[] workOfTiles, Set<String> free) {

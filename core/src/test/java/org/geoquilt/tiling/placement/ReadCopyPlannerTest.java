@@ -46,7 +46,7 @@ class ReadCopyPlannerTest {
     Set<List<String>> sets =
         layout.replicaSets().stream().map(ReplicaSet::replicas).collect(Collectors.toSet());
     for (int round = 0; round < rounds; round++) {
-      for (ReadCopy copy : planner(layout, work).plan(sets, hosts.keySet())) {
+      for (ReadCopy copy : planner(layout, work).plan(sets, hosts.keySet(), KeyRanges.NONE)) {
         assertThat(copy.readers()).doesNotContainAnyElementsOf(copy.replicas());
         for (String reader : copy.readers()) {
           layout = layout.withReader(reader, copy.keys());

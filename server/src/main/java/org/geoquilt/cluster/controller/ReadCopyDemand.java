@@ -24,11 +24,16 @@ import org.geoquilt.tiling.sampling.WorkProfile;
  * Thread-safe. See journal/read-copies.md.
  */
 final class ReadCopyDemand {
-  /** Mirrors get readers once they have been hot for so much longer than they have not. */
-  static final Duration LEAST_HOT = Duration.ofSeconds(8);
+  /**
+   * Mirrors get readers once they have been hot for so much longer than they have not. A copy takes
+   * half a minute to make and costs every wide query a task, so briefer heat is not worth one.
+   */
+  static final Duration LEAST_HOT = Duration.ofSeconds(20);
 
-  /** From this utilisation on a queue grows, and each second counts twice. */
-  private static final double SATURATED = 0.85;
+  /** From this utilisation on a queue grows, and each second counts several times. */
+  static final double SATURATED = 0.85;
+
+  private static final int WEIGHT_OF_SATURATION = 5;
 
   /** The mirrors of a new copy derive the totals of their other keys anew, which is no heat. */
   static final Duration SETTLING = Duration.ofSeconds(10);
@@ -124,7 +129,7 @@ final class ReadCopyDemand {
       } else if (heat < 0) {
         heat = Math.min(0, heat + seconds);
       } else if (isLasting && utilisation > now.hotLimit()) {
-        double more = utilisation >= SATURATED ? 2 * seconds : seconds;
+        double more = utilisation >= SATURATED ? WEIGHT_OF_SATURATION * seconds : seconds;
         // One report is never enough, since the tasks are traced only after it.
         heat += heat > 0 ? more : Math.min(more, LEAST_HOT.toSeconds() / 2.0);
       } else {

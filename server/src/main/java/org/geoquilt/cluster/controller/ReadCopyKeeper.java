@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.lease.Lease;
 import org.geoquilt.metadata.member.Member;
@@ -36,9 +37,6 @@ import org.slf4j.LoggerFactory;
 final class ReadCopyKeeper {
   /** A worker that has failed to fetch a copy is given no other for so long. */
   private static final Duration REST_AFTER_FAILURE = Duration.ofMinutes(1);
-
-  /** From this utilisation on, queries lose more by waiting for the copy than by its exports. */
-  private static final double URGENT_UTILISATION = 0.7;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadCopyKeeper.class);
 
@@ -176,8 +174,10 @@ final class ReadCopyKeeper {
     if (givers.isEmpty()) {
       return;
     }
+    KeyRanges beingFetched =
+        fetches.stream().map(fetch -> fetch.copy.keys()).reduce(KeyRanges.NONE, KeyRanges::union);
     ReadCopyPlanner planner = new ReadCopyPlanner(layout, verdict.profiles());
-    for (ReadCopy copy : planner.plan(givers, takers)) {
+    for (ReadCopy copy : planner.plan(givers, takers, beingFetched)) {
       LOG.info(
           "{} are {}% busy, and hot from {}%, so {} copy {} of their tiles",
           copy.replicas(),
@@ -185,7 +185,7 @@ final class ReadCopyKeeper {
           Math.round(100 * planner.hotLimit()),
           copy.readers(),
           layout.countTouching(copy.keys()));
-      start(copy, verdict, planner.utilisation(copy.replicas()) >= URGENT_UTILISATION);
+      start(copy, verdict, planner.utilisation(copy.replicas()) >= ReadCopyDemand.SATURATED);
     }
   }
 

@@ -66,7 +66,7 @@ class ReadCopyDemandTest {
 
   @Test
   void testMirrorsThatKeepUpAreNamedToo() {
-    assertThat(untilHot(0.55, 0.4, HOUR)).isEqualTo(8);
+    assertThat(untilHot(0.55, 0.4, HOUR)).isEqualTo(20);
   }
 
   @Test

@@ -52,8 +52,10 @@ class ReadCopyKeeperTest implements Replicas {
   private final Set<String> unableToFetch = new HashSet<>();
   private final Queue<Runnable> background = new ArrayDeque<>();
   private final Lease term = catalog.tryLead("controller").orElseThrow();
+  private Set<String> hot = Set.copyOf(mirrors);
   private long nanos;
   private long part;
+  private KeyRanges traced = KeyRanges.NONE;
   private final ReadCopyDemand demand = new ReadCopyDemand(() -> nanos);
   private final ReadCopyKeeper keeper =
       new ReadCopyKeeper(
@@ -83,12 +85,18 @@ class ReadCopyKeeperTest implements Replicas {
           Maps.toMap(
               HOSTS.keySet(),
               worker -> {
-                double busy = mirrors.contains(worker) ? ofMirrors : 0.4;
+                double busy = hot.contains(worker) ? ofMirrors : 0.4;
                 return new WorkReport(
-                    new WorkProfile(1, busy, busy, 0, 0, Sample.NONE, 1, 0), false);
+                    new WorkProfile(1, busy, busy, 0, 0, traceOf(worker), 1, 0), false);
               }));
       keeper.step(demand, () -> true);
     }
+  }
+
+  private Sample traceOf(String worker) {
+    return disks.get(worker).intersects(traced)
+        ? new Sample(new long[] {traced.firstKey(0)}, new double[] {1}, List.of())
+        : Sample.NONE;
   }
 
   private void fetch() {
@@ -132,6 +140,23 @@ class ReadCopyKeeperTest implements Replicas {
         .isNotEmpty()
         .allMatch(order -> order.source.equals(first.reader))
         .allMatch(order -> order.bytesPerSecond == 2 * first.bytesPerSecond);
+  }
+
+  /** On 96 machines every round of reports added readers, until one copy had 22. */
+  @Test
+  void testCopyGetsNoFurtherReadersWhileSomeAreFetching() {
+    pass(Duration.ofMinutes(1), 0.55);
+    fetch();
+    ReadCopy copy = layout().readCopies().getFirst();
+    hot = new HashSet<>(copy.readers());
+    copy.readers().forEach(reader -> hot.addAll(placed.mirrorsOf(reader)));
+    traced = copy.keys();
+
+    pass(Duration.ofMinutes(5), 0.6);
+
+    List<ReadCopy> planned = keeper.withFetches(layout()).readCopies();
+    assertThat(planned).as("a reader's group lends none of its own tiles").hasSize(1);
+    assertThat(planned.getFirst().readers().size() - copy.readers().size()).isBetween(1, 4);
   }
 
   @Test
