@@ -20,6 +20,7 @@ import org.geoquilt.optimizer.Optimizer;
 import org.geoquilt.plan.Aggregate;
 import org.geoquilt.plan.Join;
 import org.geoquilt.plan.JoinKind;
+import org.geoquilt.plan.NearestCount;
 import org.geoquilt.plan.NearestJoin;
 import org.geoquilt.plan.Plan;
 import org.geoquilt.plan.Values;
@@ -67,7 +68,7 @@ class PlannerTest {
               SELECT id FROM spots s WHERE n > z.id ORDER BY s.geom <-> z.geom, id LIMIT 3) t ON true""");
     NearestJoin join = nodes(plan, NearestJoin.class).getFirst();
     assertThat(join.kind()).isEqualTo(JoinKind.LEFT);
-    assertThat(join.count()).isEqualTo(3);
+    assertThat(join.count()).isEqualTo(new NearestCount(3, false));
     assertThat(join.tieBreaks()).as("the second key, and then the row's id").hasSize(2);
   }
 
