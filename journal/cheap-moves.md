@@ -62,6 +62,17 @@ That build has the budget and the future keys, among other changes, but not yet 
 - A giver frees its room up to two minutes later, unless its disk is short.
 - A large write beside queries now shares its third with the merges and copies.
 
+## On 96 machines again
+
+At a3ee9373, which also has a plan that moves only the drained replicas, one drain took 99 s. The wide queries' p99 was 1.25, 0.43 and 2.5 s in its three minutes, where it had been 7.6 and 5.3 s, and windows met their target throughout.
+The burst at the start is gone. **The one at the cutover is not: waits reached 7.6 s, for ten seconds, so the target is missed.** This is one run.
+
+The takers were ready. But the drained worker's two mirrors kept their keys, and so did not warm up. Their region had become twelve sets of replicas, and their tasks now asked for ever other unions of those.
+A rollup belongs to the very rows of its chunk, so on each of them a quarter to a third of the tasks' samples went into building rollups for the next 30 s. A warm-up for each set would not be enough: chunks would have to end at the borders of sets. Neither was built.
+
+In that run's first minute, read-only copies made a saturated group worse. Its exports took 7 to 11% of the core, and sending them about 30% more, and wide queries waited up to 4 s.
+Longer rests would spread that cost, and would delay the relief by as much. That was not tried.
+
 ## What is left
 
 Rows that are loaded during a warm-up come at the cutover without their indexes. A giver's rollups of scanned shapes are built again when it gives up its rows.

@@ -45,3 +45,22 @@ A node that starts with rows now waits 30 s first. This is reasoned from the log
 The target is twice Peak's targets from 30 s after the start, and this one worker reaches it only on a quiet machine. The 96 machines were about half as fast.
 A cold worker needs about 5 s to start and read its indexes, and 10 to 17 s of tasks before a query costs what it should. That profile is flat: reading stored rollups has 16%, other kept values 17%, and join indexes 9%.
 The queries that arrive meanwhile must then be worked off beside the new ones. JDK 25 cannot store compiled code.
+
+## On 96 machines again
+
+At a3ee9373 the workers served 8 s after their start, and had read their stored indexes 5 s later. **The target is still missed by far:** no query was refused, but they waited 60 to 70 s, and the backlog was not gone after 120 s. This is one run.
+
+The lower priority did what it should. From the 10th to the 30th second the compilers had 16% of the mean core in place of 35%, and tasks over 40%. But the cores stayed full or nearly so for 110 s, and the compilers took 28 s in all, as before.
+These are the samples of all workers in the 40 s from the 17th second on:
+
+| | samples | |
+|---|--:|---|
+| tasks that scan and join | 16,100 | in code that C2 has not compiled yet |
+| tasks that build other kept values | 4,100 | Half is the index of ids, which is not stored. A quarter is decoding stored rollups |
+| tasks that build rollups | 4,100 | |
+| tasks that build join indexes | 3,100 | |
+| guessed join indexes, in the background | 3,300 | nearly all between shapes |
+| merges | 2,800 | 70% of it carries or builds indexes |
+
+So storing derived data has not removed its cost: half of these samples still derive something. Why stored rollups and indexes did not cover those builds was not found out.
+The last two rows are work that nobody waits for. Putting it off for the first minute would give the tasks about a fifth more time, which was not tried, and would not be enough.

@@ -43,4 +43,9 @@ Three workers loaded Atlas at 0.005 from 16 writers, and one was stopped for 14 
 That one wrote 1.54 GB in all, as did a mirror, so it merged once. It then gave the same count and sum as its mirrors. The wait after the commit lasted 29 s because of it.
 
 **Not measured.** No trial had queries beside such a merge, so the rule against starving is reasoned from the run on 400 machines. `AppendDuringMergeTest`, `LoadSettlingTest`, `ProgressWatchTest` and `RimPrefetchTest` show the rules.
-What the first real queries derive, and the code that only they reach, is still paid for by those queries.
+
+## On 96 machines
+
+At a3ee9373 the middle worker was ready 58 s before the last, and the wait after the commit took 31 s. Peak began within a second of the load's return. In its first minute, windows had a p99 of 0.086 s and the feed 0.26 s.
+**Wide queries had 3.65 s, where 2 are allowed,** with waits of up to 5.2 s in the first five seconds. The rollups of the real queries cannot be guessed: building them took a sixth of the tasks' samples in the first ten seconds, and the compiler had 21% of the mean core.
+A second burst came from [the export of read-only copies](cheap-moves.md#on-96-machines-again).
