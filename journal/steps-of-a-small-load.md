@@ -79,14 +79,36 @@ It stays, since a query must not lack a version whose time has passed. Dating co
 We had expected the shorter interval to gain a tenth. But a commit took 46 ms there, one at a time, and that bounds the epochs.
 When the four cores were full instead, under the whole feed and 10 queries a second, one run of each build took 285 and 280 ms. **So these changes help a slow network or catalog, and not full processors.**
 
+## On 96 machines
+
+These are the `INSERT`s at the gateways, in one run of each build. The hosts and seeds differed, and the second build has many other changes.
+
+| ms, typical; p99 | f9f836b4, 160 s | a3ee9373, minutes 3 to 6 | its minutes 7 to 9 |
+|---|--:|--:|--:|
+| in all | 79; 153 | 71; 120 | 79; 236 |
+| label | 2.5; 13 | under 0.4 on average | 0; 6 |
+| pins | 7.7; 40 | 3.2; 14 | 4.5; 90 |
+| at the committer | 63; 109 | 62; 104 | 68; 127 |
+| an epoch's admission | 2.7; 7 | under 0.4 on average | under 0.4 on average |
+| its calls to the workers | 16; 44 | 17; 34 | 19; 40 |
+| its catalog | 11; 30 | 11; 27 | 12; 30 |
+
+**The time at the committer did not fall.** Epochs seldom overlap on quiet hosts, so only the admission's read was saved, and starting the calls took 1.5 ms longer for a cause that we did not find. No write's pin took over 80 ms in minutes 3 to 6.
+
+At the client the feed's p99 was 0.11 to 0.18 s in six of ten minutes, and 0.26 s in the first, whose target is 0.5. **Minutes 7 to 9 missed, with 0.32 to 0.41 s.** The host then took 39% of one gateway's cores, and the steps that grew are those at the senders.
+Corrections met their target in every minute. After a power loss the feed had worked off its backlog about 27 s after the start, where it had needed about 40.
+
+**Late loads have become slower,** from 0.8 to 1.5 s for sightings and from 0.15 to 0.7 s for burns, because the workers now [index them before they answer](a-worker-that-does-not-age.md). Beside the slowed gateway they took up to 4.2 s, and so missed their 3 s in two minutes.
+
 ## What stands in the way
 
+- **A gateway that its host slows down** stays in use, and a quarter of the writers pay for it. Nothing moves sessions away from it.
 - **The interval of 55 ms** is the largest part. Half of it gains 7 to 13 ms, but cost each worker 1 to 5% of a core more, and each pin 1 to 3 ms. The feed meets its target and the queries do not, so it stays.
 - **The slowest group.** On 96 machines half of the workers had answered after 8 ms, and the quorum after 16. A call took 2 ms inside the median worker, and 11 in the slowest.
 - **A write through a follower takes three round trips,** and two through the leader. Moving the committer's session would put its writes in doubt at every move, for 2.5 ms.
 - **A pin that finds a new version reads its chunks** in a second round trip. The committer could send them ahead. Deriving their ids from the parent's would be simpler, but two histories would then share ids after a forced recovery.
 - **400 workers were not run.** The counting of quorums and the check of each holder in the transaction grow with the workers. By the profile of 96, the committer would need about 12 ms of CPU for an epoch.
-- **After a power loss, corrections waited up to 21 s** for their lookups. Each worker built its `KeyIndex` again, for 1.2 s of CPU, in tasks that waited behind cold queries.
+- **After a power loss, corrections miss their target for about a minute.** At f9f836b4 a lookup took up to 21 s. Each worker built its `KeyIndex` again, for 1.2 s of CPU, in tasks that waited behind cold queries. At a3ee9373 the slowest 1% of lookups still took over 1.5 s between 30 and 90 s after the start.
 
 ## Checks
 
