@@ -88,6 +88,10 @@ Over all ten minutes the busiest worker had 1.16 times the mean. **By the minute
 Since that run, two mirrors export at once only from a utilisation of 0.85. A group that is hot only by its reading gets further readers for that copy, and lends nothing of its own. Heat below saturation must also last 20 s, in place of 8. **No cluster has timed those rules.**
 Copies still go only after five idle minutes, and their number in a cluster has no limit but four for each region.
 
+**Copies make a restart of everything worse.** After the power loss, all cores were full for 110 s. Tasks waited everywhere, so gateways used the 16 standing copies, and a wide query had 48 tasks in place of 34. Each copy's keys are a further range that its holders must derive totals for.
+Three saturated groups also began new copies 42 s after the start, and the layout had 23 a hundred seconds later. Their share of the delay was not measured. The mends above do not reach this case.
+A copy helps only where its readers have time to spare, so neither routing nor planning should use one while the mean utilisation is high. That rule is not built; `follow_work('off')` has the same effect by hand.
+
 ## Dear regions at the bulk load were left alone
 
 **It was a wrong guess that dear regions set the pace.** In the profiled run on 96 machines (f9f836b4, seed 40213), the groups' CPU time in 150 steady seconds lay between 0.78 and 1.18 times the mean.

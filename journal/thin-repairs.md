@@ -28,4 +28,10 @@ The first version applied only to a loss. A return then copied 2.0 and 3.2 share
   Under load, `MirrorAssignment` now reads all but four such sets as one. The survivors then see at most 32 ranges, as they did in the real run, whose tasks cost the usual 4 ms half a minute after the drain.
 - Smaller clusters have too few regions to take a shard each, so the marked test `repair-copies-too-much` still fails.
 
-**No cluster has timed this plan.** One machine cannot hold 48 workers with enough rows.
+## On 96 machines
+
+a3ee9373 drained one worker beside Peak (seed 58309), with that day's cheaper moves too. Twelve workers took 0.06 to 0.09 of a region each, and nothing else moved. While they copied, the longest wait in any 5 s was 0.3 to 1.7 s, where it had been 7 to 10.
+
+**The cutover still cost 10 s of waits of up to 7.6 s.** The two survivors' tasks took 0.2 to 0.7 s, and two takers' 0.2 to 0.4. Over 20 s, the survivors spent 16% of their core on building rollups and 8% on looking for stored ones.
+So the 32 ranges that I had thought harmless are what stands in the way: the survivors lose no keys, so nothing warms them up, and yet the cutover changes every range that they are asked for.
+The next thing to try is to go on sending them the whole former region, which they have totals for, and to hand the stand-ins their shards one at a time, as tasks of their own. That was not built.
