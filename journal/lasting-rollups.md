@@ -101,6 +101,25 @@ A second bad spell, of 4 s at 20 to 30 s after the load, had no unusual amount o
 A task that was cancelled lost its build, and the rollup's price doubled. A cold worker's tasks are the ones that lose to their hedges, so it might never get warm. A build now goes on for up to half a second after a cancellation, and no further one begins.
 A cancelled task runs before all others, so this may delay a window by that much. It was reasoned, and not timed.
 
+## What stands in the way after a loss of power
+
+The same run ended with a loss of power of everything, two minutes after a drain. **The target, twice Peak's limits from 30 s after the start, was missed by far.** Wide queries waited 60 to 70 s, and the backlog was not gone after two minutes.
+No file was torn, 252 rims came back from their files, and the typical worker read its indexes in 3.5 s. But all cores were full for 110 s, and the compilers took 15 to 30% of them throughout. Of 40,300 Java samples in the first 40 s of traffic:
+
+| | share | why |
+|---|--:|---|
+| indexes built ahead or carried through merges | 11% | |
+| finding and decoding stored rollups | 10% | Two thirds of it is the digests, about 1.4 s of a worker. On one worker without borders they had taken 0.4 s |
+| indexes built by tasks | 10% | The feed's young segments and the rims' small layers have no files. The rims also grew again, by 652 copies |
+| key indexes | 7% | They are not stored |
+| rollups built anew | 5% | |
+| summaries of blocks | 4% | They are not stored |
+
+**So reading the stored rollups cost more than building them had** in the earlier run (4,200 samples against 2,450), though that run answered far fewer queries in the time, and also paid with scans. Whether the files gain anything on these machines is therefore not shown.
+The next step is to store each side's digest under the checksums of its segments, so that a restart computes none, and to store the merged runs of cells, which were over half of the decoding of `unprotected`.
+
+Beside the drain, the digests and files took 2% of all samples, where one worker under late loads had shown 0.5%. Why they are computed so often there is not known; tasks whose ranges change are the likely cause. A sixth of that was one hash of the keys for each row, which has since been taken out of the loop.
+
 ## Not built
 
 - **Fetching a rollup from a mirror.** The names would allow it if the mirrors' segments had the same bytes. It would save two of three builds after a load, about 1 s of each worker. A copy for a move has other row numbers, so it would not serve there.

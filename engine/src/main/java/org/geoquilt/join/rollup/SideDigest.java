@@ -43,11 +43,15 @@ final class SideDigest {
     for (int row : table.deleted(split).rowsIn(rows.nextSetBit(0), rows.length())) {
       rows.clear(row);
     }
+    LongArrayList found = new LongArrayList();
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       long id = segment.rowId(row);
       if (id <= greatestId && isPresent(segment, row, keys)) {
-        ids.computeIfAbsent(keys, _ -> new LongArrayList()).add(id);
+        found.add(id);
       }
+    }
+    if (!found.isEmpty()) {
+      ids.computeIfAbsent(keys, _ -> new LongArrayList()).addAll(found);
     }
   }
 
