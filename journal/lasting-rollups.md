@@ -115,7 +115,7 @@ No file was torn, 252 rims came back from their files, and the typical worker re
 | rollups built anew | 5% | |
 | summaries of blocks | 4% | They are not stored |
 
-**So reading the stored rollups cost more than building them had** in the earlier run (4,200 samples against 2,450), though that run answered far fewer queries in the time, and also paid with scans. Whether the files gain anything on these machines is therefore not shown.
+**So reading the stored rollups cost more than building them had** in the earlier run (4,200 samples against 2,450), though that run also paid with scans. Whether the files gain anything on these machines is therefore not shown.
 The next step is to store each side's digest under the checksums of its segments, so that a restart computes none, and to store the merged runs of cells, which were over half of the decoding of `unprotected`.
 
 Beside the drain, the digests and files took 2% of all samples, where one worker under late loads had shown 0.5%. Why they are computed so often there is not known; tasks whose ranges change are the likely cause. A sixth of that was one hash of the keys for each row, which has since been taken out of the loop.
