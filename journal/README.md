@@ -5,7 +5,7 @@ An entry tells how things stood when it was written; [docs](../docs/architecture
 It also keeps the words of its day. In early entries, a *link* is a join edge, a *partner* its indexed or broadcast side, a *border*
 a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *ledger* the metadata store, and the *rehearsal* the JIT warm-up.
 
-- **The main job:** [where the time goes](where-the-time-goes.md), [relief in seconds](relief-in-seconds.md), [moves only for saturation](moves-only-for-saturation.md), [read-only copies](read-copies.md), [pauses and shares](pauses-and-shares.md), [thin repairs](thin-repairs.md), [herds of scans](herds-of-scans.md), [incomplete groups](incomplete-groups.md), [inside, outside or in doubt](inside-outside-or-in-doubt.md),
+- **The main job:** [where the time goes](where-the-time-goes.md), [Peak on 96 machines again](peak-on-96-again.md), [relief in seconds](relief-in-seconds.md), [moves only for saturation](moves-only-for-saturation.md), [read-only copies](read-copies.md), [pauses and shares](pauses-and-shares.md), [thin repairs](thin-repairs.md), [herds of scans](herds-of-scans.md), [incomplete groups](incomplete-groups.md), [inside, outside or in doubt](inside-outside-or-in-doubt.md),
   [one commit](one-commit.md), [a load's round trips](round-trips-of-a-load.md), [the steps of a small load](steps-of-a-small-load.md), [faults within two seconds](faults-within-two-seconds.md), [a label that was not lost](label-that-was-not-lost.md).
   [Aged workers](aged-workers.md), [a worker that does not age](a-worker-that-does-not-age.md), [around a task](around-a-task.md), [two measures of a region](two-measures.md), [refusing in time](refusing-in-time.md), [returning mirrors](returning-mirrors.md), [pins in one round trip](pins-in-one-round-trip.md),
   [Queries that stand aside](standing-aside.md), [the client of Peak](client-of-peak.md), [transit](transit.md),

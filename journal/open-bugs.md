@@ -81,13 +81,13 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 - After a cut of 9 to 10 s, a gateway's first write takes 4 to 7 s, apparently for the catalog. It waits 5 s if the committer failed during the cut and no other gateway had a load. A coordinator can lead nobody for 20 s.
 - After a forced recovery, the rows of lost commits keep their space until an administrator calls `system.forget_lost_commits()`.
 - A runaway query keeps its reserved third, so its user's queries of a few seconds can wait long beside it. On a machine at a load of 400, two large groupings beside a hung disk [exceed the fault check's 180 s](beside-a-runaway.md).
-- On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries. A queued query can get 53000 after half of its `statement_timeout`.
+- On a worker that is never idle, [a cheap wide query waits seconds](beside-a-runaway.md) for older ones. Without a `queue_timeout`, windows wait at a client whose connections all hang on wide queries.
 - A recursion over more than a million rows or 16 MiB, or over hidden rows, takes 5 ms a step.
 - New statements wait for a commit that is being synced, so they stall while most of the catalog's disks do. The first spill that meets a shared quota can stall all statements briefly.
 - A large load waits for merges before it releases its locks, and a load's sketches and sample count against nobody's memory. `ALTER TABLE ... SET DEFAULT` needs brackets around an `AND`.
 - `AddRasterConstraints` adds nothing, with a warning.
-- Just after a bulk load, [queries wait for tens of seconds](where-the-time-goes.md#the-release-on-400-workers) on many machines (`slow-cold-start`). A merge that outlasts the load's wait [is made twice, and starves beside queries](bugs/published-unmerged.md).
-- A move under Peak [makes queries wait for 6 s and more](where-the-time-goes.md#ten-minutes-on-96-workers). Peak's own client stalls at scale 1, and the feed then collapses.
+- In the first minute after a bulk load, [wide queries wait up to 5 s](peak-on-96-again.md) on 96 machines. After a power loss of everything under Peak, they wait a minute and more, and are still behind two minutes later (`slow-cold-start`).
+- At a drain's cutover under Peak, [wide queries wait up to 7.6 s](peak-on-96-again.md#what-stands-in-the-way). A wide query's CPU time still rises by a third in ten minutes, and a hot group gets relief only after 20 s to over two minutes.
 - Two groupings that each barely fit the disks can [crowd each other out for minutes](bugs/short-check-goes-silent.md) (`crowded-queries-hold-each-other-up`).
 - A [start once hung](bugs/start-that-hangs.md), and [short joins wait beside abuse](bugs/short-joins-wait-beside-abuse.md). No test shows the mend of `threads-run-out-on-1000-workers`.
 - Release 0.4 failed 17 of 100 large copies at once with 53200. The [new sort](bugs/sorted-copy-runs-out-of-memory.md) has not been tried so. An export with `ORDER BY`, a grouping, or a right or full join [sends nothing until all its rows are computed](exports-in-runs.md).
@@ -98,13 +98,15 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 ## Slower than release 0.5
 
+- A bulk load returns [about 25 s later](settled-loads.md), and a repair on saturated workers takes [a sixth longer](peak-on-96-again.md#on-one-machine-by-turns). A late load waits [about 0.6 s for its indexes](a-worker-that-does-not-age.md).
+- On workers of one or two cores, queries that fill the heap can cost [10 to 30% more CPU time](a-worker-that-does-not-age.md), for the sake of shorter pauses.
 - Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, for which no exact shortcut was found, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
 - `LIMIT 10` under a policy [takes about twice as long](one-barrier.md), and that grows with the table. A whole union of 60,000 overlapping polygons takes 2.1 s in place of 1.0.
 - A nearest search whose `row_number()` has fewer keys than its `ORDER BY` [takes half as long again](bugs/limit-changes-the-row-numbers-of-equally-near-rows.md). It was wrong on ties.
 
 ## Slower than release 0.4
 
-- `viewport` [costs a worker half as much again](rollups.md).
+- `viewport` [costs a worker 4 to 13% more](a-worker-that-does-not-age.md).
 - A `SELECT` that omits or blurs a geometry is sorted, which [hides its places](bugs/shards-follow-hidden-places.md). A million rows take 1.1 s of CPU in place of 0.4, and the first comes after 0.23 s in place of 0.02.
   A cursor over a very wide or multiplying result [may get no row for over 15 s](trials-of-chains-walks-and-sorts.md), and one beyond the scratch space fails after 151 s in place of 10. Such unions and right or full joins go wholly into the first shard.
 - `protected_share` costs 1.1 times as much, and `weekend_circle` 1.2 times. In the 30 s after a bulk load, six workers [take a tenth fewer loads of the feed](release-0.5-by-turns.md).
