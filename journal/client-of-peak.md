@@ -19,6 +19,7 @@ A mock server answered at once, with answers of that size, but held wide queries
 
 The first old run was profiled. It had 4,333 allocation stalls of up to 8 s. The waits in the third row are probably the mock's, whose one core had 400 threads.
 Without the backlog, one run with 4 GiB and G1 used 0.75 cores, and every p99 but the late loads' was under 0.13 s.
+In ten minutes on 96 machines, the first of two clients then used 0.2 cores with a fixed heap of 4 GiB, and never stood still for 10 ms. It has not run on 400.
 
 Every row is still received within the query's time, and sampled answers are kept whole. The driver drops rows when it is asked for an update, so no second client of the protocol was needed.
 A late load's 360 MB are now held in pieces, and the first is made before the clock starts. Neither was measured alone.
