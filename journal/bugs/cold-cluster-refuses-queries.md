@@ -6,9 +6,12 @@
 A queued query was also refused after as little as half of its `statement_timeout`.
 
 **Fix.** The door refuses only in an overload that has lasted. The user's queue must not have been empty for twice the wait that the query can bear, and for 10 s. And the pace must rest on as many turns as that user has queries running.
-A query can bear its `queue_timeout`, half of its `statement_timeout`, or 80 s if it has neither. Once queued, it fails only at its own timeout. The mean time of a run is no longer kept.
+A query can bear its `queue_timeout`, half of its `statement_timeout`, or 80 s if it has neither. Once queued, it fails only at its own timeout, or in such an overload at half of its `statement_timeout`. The mean time of a run is no longer kept.
 
 **Cost.** In the first 10 s of an overload, or for twice their timeout, hurried queries wait out their limit and hold their connections. Some start just before their `statement_timeout` and are cancelled with 57014.
 A cluster that stays cold for over 160 s would still refuse queries that have no limit.
 
-**Tests.** In `AdmissionTest`, `testSlowStartRefusesNobody`, `testQueueThatHasNotMovedRefusesNobody`, `testQueuedQueryIsNotRefusedBeforeItsStatementTimeout` and the two of a lasting overload failed without the fix.
+**A first version lost answers.** It never refused a queued query early. An independent test sent 300 clients with a `statement_timeout` of 3 s to one core, and got 29 answers in seconds 10 to 20, where release 0.5 gave 200.
+Each query started just before its timeout. The door alone did not stop that, since it seldom had enough turns for a forecast. `testLastingOverloadRefusesAQueuedQueryThatCouldNotEndInTime` now holds the rule.
+
+**Tests.** In `AdmissionTest`, `testSlowStartRefusesNobody`, `testQueueThatHasNotMovedRefusesNobody`, `testQueuedQueryIsNotRefusedBeforeItsStatementTimeout` and the two of the door in a lasting overload failed without the fix.

@@ -25,8 +25,8 @@ import org.geoquilt.error.SqlState;
  * <p>The places guard the cluster as a whole. A query that waits only for a few slow regions stands
  * aside, so the other regions go on with later queries, and the delays of regions do not add up.
  *
- * <p>A queued query is refused only at its own {@code queue_timeout}. A new one is refused only in
- * an overload that has lasted, by a pace that was measured.
+ * <p>A query is refused before its own timeout only in an overload that has lasted, and in which
+ * the queue has been seen to move.
  */
 final class AdmissionQueue {
 
@@ -94,6 +94,8 @@ final class AdmissionQueue {
 
     /** Since when some query has been queued at every moment. */
     long queuedSince;
+
+    long admittedBeforeQueue;
   }
 
   private static final Comparator<UserQueue> NEEDIEST_FIRST =
@@ -141,14 +143,15 @@ final class AdmissionQueue {
     }
     if (user.queued.isEmpty()) {
       user.queuedSince = now;
+      user.admittedBeforeQueue = user.admitted;
     }
     user.queued.put(query, new Waiter(Thread.currentThread(), now, user.admitted));
     admitAll(now);
   }
 
   /**
-   * Looks for a free place on behalf of a queued query. If it has waited for its whole {@code
-   * queue_timeout}, it is refused instead.
+   * Looks for a free place on behalf of a queued query. It is refused instead at its {@code
+   * queue_timeout}, or if a lasting overload has left it too little of its time to run.
    */
   void recheck(GatewayScope query, long now) {
     UserQueue user = users.get(query.principal().user());
@@ -156,7 +159,8 @@ final class AdmissionQueue {
       admitAll(now);
     }
     if (isQueued(query) && !query.wasAdmitted()) {
-      Duration limit = query.timeLimits().turn();
+      Duration useful = query.timeLimits().usefulWait(TimeLimits.FOREVER);
+      Duration limit = hasOverloadLasted(user, useful, now) ? useful : query.timeLimits().turn();
       if (Duration.ofNanos(now - user.queued.get(query).arrived).compareTo(limit) > 0) {
         throw overloaded(query, user, limit);
       }
@@ -191,12 +195,9 @@ final class AdmissionQueue {
       return;
     }
     Duration limit = query.timeLimits().usefulWait(LONGEST_WAIT);
-    Duration overload = Duration.ofNanos(now - user.queuedSince);
     Waiter first = user.queued.firstEntry().getValue();
     long turnsTaken = user.admitted - first.admittedBefore;
-    if (overload.compareTo(SHORTEST_OVERLOAD) < 0
-        || overload.dividedBy(2).compareTo(limit) < 0
-        || turnsTaken < Math.max(1, user.running.size())) {
+    if (!hasOverloadLasted(user, limit, now) || turnsTaken < Math.max(1, user.running.size())) {
       return;
     }
     // This is the queue's pace since its first query arrived.
@@ -204,6 +205,13 @@ final class AdmissionQueue {
     if (nanosForEach * user.queued.size() > limit.toNanos()) {
       throw overloaded(query, user, limit);
     }
+  }
+
+  private static boolean hasOverloadLasted(UserQueue user, Duration bearableWait, long now) {
+    Duration overload = Duration.ofNanos(now - user.queuedSince);
+    return overload.compareTo(SHORTEST_OVERLOAD) >= 0
+        && overload.dividedBy(2).compareTo(bearableWait) >= 0
+        && user.admitted - user.admittedBeforeQueue >= Math.max(1, user.running.size());
   }
 
   /** Long queries free their places, so that they hold up no short ones. */

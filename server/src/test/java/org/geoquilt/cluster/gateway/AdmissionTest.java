@@ -229,6 +229,19 @@ class AdmissionTest {
     cancelAll(waiting);
   }
 
+  /** The door let it in by a good pace. It could start in time, and would be cancelled half way. */
+  @Test
+  void testLastingOverloadRefusesAQueuedQueryThatCouldNotEndInTime()
+      throws ExecutionException, InterruptedException {
+    Deque<GatewayScope> waiting = overload(2, Duration.ofMillis(200), Duration.ofSeconds(11));
+    Future<?> entry = queued(hurried(Duration.ofSeconds(1), TimeLimits.FOREVER));
+
+    now.addAndGet(Duration.ofMillis(600).toNanos());
+
+    assertThatThrownBy(() -> entry.get(1, TimeUnit.MINUTES)).hasMessageContaining("within 500 ms");
+    cancelAll(waiting);
+  }
+
   /** A cluster that has just started is this slow for a while, and then a hundred times as fast. */
   @Test
   void testSlowStartRefusesNobody() throws ExecutionException, InterruptedException {
