@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -66,6 +67,9 @@ final class AdmissionQueue {
    */
   private static final Duration SHORTEST_OVERLOAD = Duration.ofSeconds(10);
 
+  /** Clients that time out together come back together, and the queue is empty in between. */
+  private static final Duration LULL = Duration.ofSeconds(2);
+
   /** The tasks of all places are looked at no more often than this, since they are many. */
   private static final Duration REVIEW_PAUSE = Duration.ofMillis(20);
 
@@ -92,10 +96,18 @@ final class AdmissionQueue {
     /** The user may hold so many of the places. */
     int openPlaces = PLACES;
 
-    /** Since when some query has been queued at every moment. */
+    /** Since when some query has been queued, but for lulls. */
     long queuedSince;
 
     long admittedBeforeQueue;
+
+    /** When a query was last seen waiting, if any was. */
+    OptionalLong lastWait = OptionalLong.empty();
+
+    boolean isCalm(long now) {
+      return queued.isEmpty()
+          && (lastWait.isEmpty() || now - lastWait.getAsLong() > LULL.toNanos());
+    }
   }
 
   private static final Comparator<UserQueue> NEEDIEST_FIRST =
@@ -141,7 +153,7 @@ final class AdmissionQueue {
     if (!query.wasAdmitted()) {
       requireTimelyTurn(query, user, now);
     }
-    if (user.queued.isEmpty()) {
+    if (user.isCalm(now)) {
       user.queuedSince = now;
       user.admittedBeforeQueue = user.admitted;
     }
@@ -159,6 +171,7 @@ final class AdmissionQueue {
       admitAll(now);
     }
     if (isQueued(query) && !query.wasAdmitted()) {
+      user.lastWait = OptionalLong.of(now);
       Duration useful = query.timeLimits().usefulWait(TimeLimits.FOREVER);
       Duration limit = hasOverloadLasted(user, useful, now) ? useful : query.timeLimits().turn();
       if (Duration.ofNanos(now - user.queued.get(query).arrived).compareTo(limit) > 0) {
@@ -178,9 +191,7 @@ final class AdmissionQueue {
       user.openPlaces = Math.clamp(user.openPlaces + (waitedLong ? -1 : 1), leastPlaces, PLACES);
     }
     if (user != null && (user.running.remove(query) || user.queued.remove(query) != null)) {
-      if (user.running.isEmpty() && user.queued.isEmpty()) {
-        users.remove(query.principal().user());
-      }
+      users.values().removeIf(each -> each.running.isEmpty() && each.isCalm(now));
       admitAll(now);
     }
   }

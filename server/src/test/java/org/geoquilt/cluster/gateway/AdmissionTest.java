@@ -242,6 +242,27 @@ class AdmissionTest {
     cancelAll(waiting);
   }
 
+  @Test
+  void testOverloadLastsThroughTheLullsBetweenWaves()
+      throws ExecutionException, InterruptedException {
+    stopClock(1);
+    for (int wave = 0; wave < 11; wave++) {
+      GatewayScope first = running("ann");
+      GatewayScope second = query("ann");
+      Future<?> entry = queued(second);
+      first.leaveAdmission();
+      entry.get();
+      second.leaveAdmission();
+      now.addAndGet(Duration.ofSeconds(1).toNanos());
+    }
+    running("ann");
+    Future<?> entry = queued(hurried(Duration.ofSeconds(1), TimeLimits.FOREVER));
+
+    now.addAndGet(Duration.ofMillis(600).toNanos());
+
+    assertThatThrownBy(() -> entry.get(1, TimeUnit.MINUTES)).hasMessageContaining("within 500 ms");
+  }
+
   /** A cluster that has just started is this slow for a while, and then a hundred times as fast. */
   @Test
   void testSlowStartRefusesNobody() throws ExecutionException, InterruptedException {
