@@ -402,10 +402,13 @@ class PeakTest {
         AtomicBoolean asked = new AtomicBoolean();
         Plant watches =
             (sql, sound) -> {
-              if (!sql.equals(start) && !signalled.get()) {
+              // A poll fails while the table is missing, and ends in a rollback.
+              if (sql.equals("ROLLBACK")) {
+                if (!asked.getAndSet(true)) {
+                  waiting.countDown();
+                }
+              } else if (!sql.equals(start) && !signalled.get()) {
                 early.add(sql);
-              } else if (!asked.getAndSet(true)) {
-                waiting.countDown();
               }
               return sound.run(sql);
             };
