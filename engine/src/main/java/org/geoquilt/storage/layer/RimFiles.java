@@ -1,9 +1,14 @@
 package org.geoquilt.storage.layer;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.ByteArrayDataInput;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.geoquilt.data.codec.RecordCodec;
 import org.geoquilt.geometry.KeyRanges;
 import org.geoquilt.storage.disk.CacheFiles;
 import org.geoquilt.storage.format.SegmentFile;
@@ -21,14 +25,54 @@ import org.geoquilt.storage.format.SegmentFile;
  * a large base is written once, and comes back with the same bytes, which its stored join indexes
  * need. A rim that is read is as true as it was: up to the version that it had checked. For one
  * thread at a time. See journal/stored-rims.md.
+ *
+ * <pre>
+ * Rim   := Oldest:i64 Checked:i64 Layer Layer Layer      base, recent and added
+ * Layer := Ranges:i32 (First:i64 End:i64)* Rows:utf Tombstones:utf      a file's name, or empty
+ * </pre>
  */
 public final class RimFiles {
   /** The segments are given by the names of their files. Each list has one at most. */
-  record StoredLayer(KeyRanges keys, List<String> rows, List<String> tombstones) {}
+  private record StoredLayer(KeyRanges keys, List<String> rows, List<String> tombstones) {
+    void writeTo(ByteArrayDataOutput out) {
+      out.writeInt(keys.size());
+      for (int range = 0; range < keys.size(); range++) {
+        out.writeLong(keys.firstKey(range));
+        out.writeLong(keys.endKey(range));
+      }
+      out.writeUTF(Iterables.getOnlyElement(rows, ""));
+      out.writeUTF(Iterables.getOnlyElement(tombstones, ""));
+    }
 
-  record StoredRim(List<StoredLayer> layers, long oldest, long checked) {}
+    static StoredLayer readFrom(ByteArrayDataInput in) {
+      long[] bounds = new long[2 * in.readInt()];
+      Arrays.setAll(bounds, _ -> in.readLong());
+      return new StoredLayer(new KeyRanges(bounds), readName(in), readName(in));
+    }
 
-  private static final RecordCodec<StoredRim> CODEC = RecordCodec.of(StoredRim.class);
+    private static List<String> readName(ByteArrayDataInput in) {
+      String name = in.readUTF();
+      return name.isEmpty() ? List.of() : List.of(name);
+    }
+  }
+
+  private record StoredRim(List<StoredLayer> layers, long oldest, long checked) {
+    byte[] encode() {
+      ByteArrayDataOutput out = ByteStreams.newDataOutput();
+      out.writeLong(oldest);
+      out.writeLong(checked);
+      layers.forEach(layer -> layer.writeTo(out));
+      return out.toByteArray();
+    }
+
+    static StoredRim decode(byte[] bytes) {
+      ByteArrayDataInput in = ByteStreams.newDataInput(bytes);
+      long oldest = in.readLong();
+      long checked = in.readLong();
+      List<StoredLayer> layers = Stream.generate(() -> StoredLayer.readFrom(in)).limit(3).toList();
+      return new StoredRim(layers, oldest, checked);
+    }
+  }
 
   private final CacheFiles files;
 
@@ -71,7 +115,7 @@ public final class RimFiles {
             .toList();
     StoredRim stored = new StoredRim(layers, rim.oldest(), rim.checked());
     if ((present.contains(name) && stored.equals(written.get(name)))
-        || files.writeBytes(name, CODEC.encode(stored))) {
+        || files.writeBytes(name, stored.encode())) {
       written.put(name, stored);
       wanted.add(name);
     }
@@ -84,7 +128,7 @@ public final class RimFiles {
 
   /** Returns nothing unless all the files of the rim are whole and sound. */
   public Optional<Rim> read(String name) {
-    StoredRim stored = files.readBytes(name).map(CODEC::decode).orElse(null);
+    StoredRim stored = files.readBytes(name).map(StoredRim::decode).orElse(null);
     if (stored == null) {
       return Optional.empty();
     }
