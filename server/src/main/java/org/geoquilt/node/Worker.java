@@ -41,13 +41,22 @@ public final class Worker {
 
   /** Returns when it serves, which may be never if the catalog cannot be reached. */
   public static DressRehearsal.Demand start(Node node) {
+    return start(node, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** The same, for a worker that runs so many tasks at once. */
+  static DressRehearsal.Demand start(Node node, int cores) {
     Thread.ofPlatform().daemon().name("warm-up").start(Expressions::warmUp);
     node.connect();
-    return serve(node);
+    return serve(node, cores);
   }
 
   /** The same, for a node that has connected to its catalog. */
   static DressRehearsal.Demand serve(Node node) {
+    return serve(node, Runtime.getRuntime().availableProcessors());
+  }
+
+  private static DressRehearsal.Demand serve(Node node, int cores) {
     SegmentStore store = StoreRecovery.open(node);
     Membership membership = new Membership(node);
     CallerFence fence = new CallerFence(node, store.incarnation());
@@ -64,7 +73,7 @@ public final class Worker {
             node.client(),
             CachedClusterDirectory.forWorker(node.catalog()),
             memory,
-            Runtime.getRuntime().availableProcessors());
+            cores);
     tasks.serveOn(node.server());
     TaskSandbox.serve(node, store);
     measure(node.metrics(), store, tasks);

@@ -43,6 +43,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path directory;
   private final Relocation relocation;
+  private final int coresOfWorker;
   private Optional<Duration> history;
   private final Ensemble ensemble;
   private final int firstGatewayPort;
@@ -86,6 +87,14 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(newDirectory(), coordinators, workers, Relocation.NONE, history);
   }
 
+  /**
+   * Starts a cluster whose workers are as easily kept busy on a large machine as on a small one.
+   */
+  public static TestCluster withWorkersOfOneCore(int workers) {
+    return new TestCluster(
+        newDirectory(), 1, workers, Relocation.NONE, HistoryNotes.DEFAULT_RETENTION, 1);
+  }
+
   /** Makes coordinators start without GEOQUILT_HISTORY from now on. */
   public void unsetHistoryVariable() {
     history = Optional.empty();
@@ -93,6 +102,23 @@ public final class TestCluster implements AutoCloseable {
 
   private TestCluster(
       Path directory, int coordinators, int workers, Relocation relocation, Duration history) {
+    this(
+        directory,
+        coordinators,
+        workers,
+        relocation,
+        history,
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  private TestCluster(
+      Path directory,
+      int coordinators,
+      int workers,
+      Relocation relocation,
+      Duration history,
+      int coresOfWorker) {
+    this.coresOfWorker = coresOfWorker;
     this.history = Optional.of(history);
     this.directory = directory;
     this.relocation = relocation;
@@ -135,7 +161,7 @@ public final class TestCluster implements AutoCloseable {
     Node node = newNode(name, name, directory(name), port, ensemble.servers());
     running.put(name, node);
     if (worker) {
-      return inBackground(() -> Worker.start(node));
+      return inBackground(() -> Worker.start(node, coresOfWorker));
     }
     Node gateway =
         newNode(

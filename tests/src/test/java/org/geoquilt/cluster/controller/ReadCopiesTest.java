@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** The life of a read-only copy on a real cluster of two groups. */
 @Tag("slow")
 class ReadCopiesTest {
-  private final TestCluster cluster = new TestCluster(6);
+  private final TestCluster cluster = TestCluster.withWorkersOfOneCore(6);
   private final Catalog catalog = cluster.catalog();
   private final WorkerFanOut fanOut =
       new WorkerFanOut(
