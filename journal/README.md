@@ -10,7 +10,7 @@ a remote probe, a *cover* a runtime filter, a *fold* a pre-aggregation, the *led
   [Aged workers](aged-workers.md), [a worker that does not age](a-worker-that-does-not-age.md), [around a task](around-a-task.md), [two measures of a region](two-measures.md), [refusing in time](refusing-in-time.md), [returning mirrors](returning-mirrors.md), [pins in one round trip](pins-in-one-round-trip.md),
   [Queries that stand aside](standing-aside.md), [the client of Peak](client-of-peak.md), [transit](transit.md),
   [workers without full collections](workers-without-full-collections.md), [quicker starts](quicker-starts.md), [the first seconds after a load](first-seconds.md), [Peak under faults](peak-under-faults.md), [the scaling law](scaling-law.md), [windows on any table](windows-on-any-table.md).
-- **Checks of those:** [release 0.5 by turns](release-0.5-by-turns.md), [costs by turns](costs-by-turns.md), [the one commit](check-of-the-one-commit.md), [rims and rollups](attack-on-rims-and-rollups.md), [rasters and connectors](attack-on-rasters-and-connectors.md), [boxes and pruning](attack-on-boxes-and-pruning.md), [pins and parts](check-of-pins-and-parts.md), [stalls](stalls-with-cores-of-their-own.md), [loads and exports](attack-on-loads-and-exports.md), [retries, rims copied ahead and admission](attack-on-retries-and-prefetch.md).
+- **Checks of those:** [the changes for Peak](attack-on-the-changes-for-peak.md), [release 0.5 by turns](release-0.5-by-turns.md), [costs by turns](costs-by-turns.md), [the one commit](check-of-the-one-commit.md), [rims and rollups](attack-on-rims-and-rollups.md), [rasters and connectors](attack-on-rasters-and-connectors.md), [boxes and pruning](attack-on-boxes-and-pruning.md), [pins and parts](check-of-pins-and-parts.md), [stalls](stalls-with-cores-of-their-own.md), [loads and exports](attack-on-loads-and-exports.md), [retries, rims copied ahead and admission](attack-on-retries-and-prefetch.md).
 - **Rows in and out:** [loads by column](loads-by-column.md), [exports by ranges](exports-by-ranges.md), [ranks in place](ranks-in-place.md), [what is new](what-is-new.md), [chains of backups](chains-of-backups.md),
   [late loads](late-loads.md), [rows that are written twice](written-twice.md), [exports in runs](exports-in-runs.md), [backups by column](backups-by-column.md), [rasters](rasters.md), [connectors](connectors.md).
 - **Foundations:** [what to build on](what-to-build-on.md), [keys, not tiles](keys-not-tiles.md), [segment files](segment-files.md),

@@ -818,3 +818,18 @@ Four changes are weaker in some respect (marked WEAKER), and one promise is, as 
 
 `StoredHistoryTest` now counts only an `SqlException` as a refusal. `TwinDatabase` got its new id after it had failed once in a whole run: two errors of visible rows raced, since a blurred row kept an id that was meant for hidden ones.
 `update-of-a-key-deadlocks-with-its-reinsertion` holds, so it cannot be an expected failure.
+
+## The changes for Peak, from f9f836b4 on
+
+[An independent test](attack-on-the-changes-for-peak.md#changed-tests) judged most of these.
+
+- **`AdmissionTest` is weaker on early refusals, on purpose.** Three tests demanded a refusal on a forecast before the query's own timeout, which [refused 9,072 queries after a power loss](bugs/cold-cluster-refuses-queries.md). Their successors are as strict once an overload has lasted 10 s. P220 and P221 were reworded to match.
+- `ControlClientTest` lost two tests with the guessed time limit that they held. `LoadSettlingTest` and `ProgressWatchTest` hold the rule that replaced it; nobody else has read those.
+- `DecisionsTest` follows the new reserve of history under a quota, on both sides of its threshold. `RandomJoinsTest` gives a third of its nearest joins ties. Both are as strict.
+- `StoredSchemasTest` has a new fingerprint for format 5, which no release has had. `PlannerTest` compares a nearest join's count as the record that it now is.
+- The case `dumped-views-do-not-load` was deleted after it held, and `MovingDataTest` has its forms.
+- Four planted patches no longer applied, and plant the same bugs in the new code. Their author saw them caught.
+- **Nobody else has judged** those patches, `RimPrefetchTest`, `PeakTest`, `MovingDataTest`, or `BackgroundBudgetTest`, which was `BackgroundThrottleTest`.
+
+Three new tests failed in the first whole run, each by a mistake of its own. `ReadCopyKeeperTest` looked at only one of two copies, and `PeakTest` took its own poll's `ROLLBACK` for early traffic.
+`ReadCopiesTest` never ended on 32 cores, since its eight analysts could not make such workers hot. Its workers now have one core each.

@@ -98,6 +98,7 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 ## Slower than release 0.5
 
+- In the first 10 s of an overload, clients with a short `statement_timeout` get [a half to a quarter of the answers](attack-on-the-changes-for-peak.md), since no query is refused early any more (P220 and P221).
 - A bulk load returns [about 25 s later](settled-loads.md), and a repair on saturated workers takes [a sixth longer](peak-on-96-again.md#on-one-machine-by-turns). A late load waits [about 0.6 s for its indexes](a-worker-that-does-not-age.md).
 - On workers of one or two cores, queries that fill the heap can cost [10 to 30% more CPU time](a-worker-that-does-not-age.md), for the sake of shorter pauses.
 - Some [exact rewrites](exact-rewrites.md) cost more: `ST_Envelope(ST_Union(...))` takes 1.9 s in place of 0.06, for which no exact shortcut was found, a union of 60,000 lines 1.5 s in place of 0.4, and the centroids of 500,000 small groups 5.5 s in place of 2.2.
@@ -127,5 +128,6 @@ These were seen once, or only read. The pages on [storage](leads-storage.md), [t
 - **Storage.** Deleted rows that no merge has room to archive never give their room back on a full disk. Beside a dead link, a restart of the freshest coordinator stopped loads until the link returned. Release 0.3's own `backup` once failed with XX000. A full catalog [once took an `INSERT`](verdicts-after-the-last-fixes.md) just after it had refused one.
 - **Release 0.6.** A repeated restore may count logins twice. A longitude of 500 is loaded beside a generated geometry. `currval` runs ahead after `FETCH 1` of a cursor that draws.
   `function-of-names-spoils-an-old-backup` once ended without a verdict.
+- **The changes for Peak.** A deleted row may stay in a neighbour's file of a rim after `system.forget_history()`, where no query reads it. A function's body from 0.4 or 0.5 may call a later function that has a built-in's name. [Several paths have had no independent test](attack-on-the-changes-for-peak.md#only-read-or-not-tried).
 - **The console.** A nearly hemispheric geography is drawn inside out. A run that changes `spatial_ref_sys` draws its result by the old definition. Log out at a dead gateway ends on the browser's error page.
 - **Not yet tried by an independent test:** the last fixes of `load`, of views over closed tables and of history's threshold; heap shares and floods, the fixes for crowded and crawling disks, torn sectors in logs of 0.3, and a restore that is killed in its commit.

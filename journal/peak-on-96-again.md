@@ -55,10 +55,10 @@ A typical small load took 80 ms at its gateway, of which 52 were its wait for th
 
 ## After the changes
 
-It ran a3ee9373 on new machines with the new seed 58309, for 26 minutes and 67 core-hours. Two machines shared the client's work, with fixed heaps. The bulk load took 331 s, and **Peak began in the second in which it returned.**
+It ran a3ee9373 on new machines with the new seed 58309, for 26 minutes and 67 core-hours, and 5 more for the check of the answers. Two machines shared the client's work, with fixed heaps. The bulk load took 331 s, and **Peak began in the second in which it returned.**
 The hosts took 1% of the usual worker. They took 30% of one gateway in the first minute, and 30 to 49% of another in minutes seven to nine. The machines, the seed and the client differ from the run above, so the two do not say what each change gained. The entries below do that, on one machine.
 
-No request of the ten minutes or of the drain failed. None of 200,413 checked writes was lost, doubled, torn or unseen. Four sampled answers from the drain and the power loss equal the independent reference's.
+No request of the ten minutes or of the drain failed. None of 200,413 checked writes was lost, doubled, torn or unseen. One sampled answer of each of the ten kinds equals the independent reference's. Six were from the ten minutes, two from the drain, and two from the run with the power loss.
 
 **Six of the ten minutes met every target.** The first missed twice the target for wide queries, and three more missed beside the slow gateway.
 

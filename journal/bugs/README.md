@@ -143,6 +143,7 @@ Merges, moves, purges and the expiry of history each judged by a partial or outd
 A timeout cannot tell a dead peer from a full one, or from a pause of the node that waits. Rules that were made for one fault took a role from a sound node, waited for a hopeless one, or gave up too soon. Now a busy worker is waited for, a sick one [counts as down](../../docs/failures.md#a-worker), and a gateway that was slow or cut off itself is slow to depose another.
 
 - [append-while-a-tile-is-lost](append-while-a-tile-is-lost.md)
+- [cold-cluster-refuses-queries](cold-cluster-refuses-queries.md)
 - [busy-workers-counted-as-failed](busy-workers-counted-as-failed.md)
 - [cancel-is-taken-for-damage](cancel-is-taken-for-damage.md)
 - [catalog-outage-ends-every-session](catalog-outage-ends-every-session.md)
