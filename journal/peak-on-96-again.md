@@ -139,3 +139,19 @@ Commits after a3ee9373 have not run on many machines, and nothing of this has ru
 | variety's geometric mean, ms | no slower | 24.6, 21.3, 20.9 | 21.6, 20.0, 20.9 |
 
 The loss beside late loads did not show in a later trial with another script: 2.69, 2.33 and 2.33 ms against 2.51, 2.47 and 2.37. Its cause was not found.
+
+Later, 128b8ce3 and 2a3ba09e ran `bench/peak --phases fresh,kill` by turns, with 12 workers, all 32 cores and the new seed 70919. The host disturbed the third run of 128b8ce3 badly. All 240 sampled answers and all checked writes were right.
+
+| p99, s | twice the target | 128b8ce3 | 2a3ba09e |
+|---|--:|--:|--:|
+| the 30 s after the load: `viewport` | 0.2 | 4.6, 3.5, unanswered | 0.062, 0.059, 0.056 |
+| the other queries | 2 | 7.8, 6.7, unanswered | 2.0, **2.2**, **2.2** |
+| the feed | 0.5 | 0.16, 0.16, 2.9 | 0.13, 0.13, 0.12 |
+| late loads | 6 | 0.21, 0.32, 0.69 | 0.92, 0.81, 0.94 |
+| a kill and its repair: `viewport` | 0.2 | 3.6, unanswered, unanswered | 0.064, **1.7**, 0.11 |
+| the other queries | 2 | 8.0, unanswered, unanswered | **2.8**, **5.2**, **2.9** |
+| the feed | 0.5 | 0.12, 0.12, 0.22 | 0.11, 0.11, 0.11 |
+| the bulk load, s | | 112, 94, 138 | 118, 123, 121 |
+| the repair, s | | 76, 73, 87 | 79, 84, 76 |
+
+So wide queries wait a third as long as before, and still miss in both phases. Neither comparison has the phase `grown`, or a worker at half speed.
