@@ -11,4 +11,5 @@ Starting the leap from the version on the disk lost. With three copies that is k
 
 **Cost.** Loads wait a moment longer after a forced start. A coordinator that was not forced, and leads forced ones, has no such gate.
 
-**Test.** `PowerLossTest.testNoOtherCommitPrecedesTheLeapOfAForcedRecovery` failed without the fix.
+**Test.** `PowerLossTest.testNoOtherCommitPrecedesTheLeapOfAForcedRecovery`. Its first form changed nothing, so it only read the catalog, and failed by chance with the fix in place.
+It now commits a table. Without the fix it failed in 12 of 25 runs, and with it in none of 50.

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.geoquilt.KnownBug;
+import org.geoquilt.catalog.Table;
 import org.geoquilt.error.SqlException;
 import org.geoquilt.metadata.Catalog;
 import org.geoquilt.metadata.lease.Lease;
@@ -154,7 +155,9 @@ class PowerLossTest {
           lease,
           base -> {
             followed.set(base.version());
-            return new CatalogChange(base);
+            // A change of nothing would only read the catalog.
+            return new CatalogChange(
+                base.withTable(new Table(lease.id(), "t" + lease.id(), List.of(), List.of())));
           });
       return true;
     } catch (SqlException _) {
