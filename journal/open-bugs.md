@@ -73,6 +73,8 @@ These depend on timing, and `faults/cases/run` expects them to fail. Each case's
 
 **Failures and broken promises**
 
+- Two gateways whose link is dead can take each other for lost although a relay would work, and a row lock then goes to its waiter. So `CommitterElectionTest.testGatewaysWithoutALinkShareTheirLocks` fails by chance: once in a whole run, and once in 186 runs under load.
+  There, one probe waited its whole 2 s. The likely cause is that `GatewayRoutes` has no relays while `Members.cached()` is stale, as just after a start. The last known list would do for relays; that has not been tried.
 - On one starved core [a feed still collapses](bugs/starved-committer-is-deposed.md), and its slowest write took 126 s.
 - An upsert that changes a key can still [deadlock with that key's reinsertion](bugs/update-of-a-key-deadlocks-with-its-reinsertion.md), as in 7 of 2,298 random transactions.
 - Each user keeps eight of a gateway's 64 places. So when eight or more overload it, [fewer queries meet a `statement_timeout`](attack-on-retries-and-prefetch.md) than with shared places, which one user's timeouts could close.
