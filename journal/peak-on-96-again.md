@@ -154,4 +154,7 @@ Later, 128b8ce3 and 2a3ba09e ran `bench/peak --phases fresh,kill` by turns, with
 | the bulk load, s | | 112, 94, 138 | 118, 123, 121 |
 | the repair, s | | 76, 73, 87 | 79, 84, 76 |
 
-So wide queries wait a third as long as before, and still miss in both phases. Neither comparison has the phase `grown`, or a worker at half speed.
+So wide queries wait a third as long as before, and still miss in both phases. No comparison has the phase `grown`.
+
+With `--slow-workers 1 --phases fresh,later` and seed 83477, 128b8ce3 and 40b810d6 ran the same way. The first run of 128b8ce3 timed out on a disturbed host.
+In the 30 s after the load, the p99 of wide queries was 6.2 and 6.3 s against 2.7, 3.1 and 1.5. In the next minute both builds met every target, with 0.29 and 0.44 s against 0.16, 0.17 and 0.18.
